@@ -72,7 +72,11 @@ fn route_event(context: &Context, sync_requests: &mut RequestQueue, event: Event
             return context.verifier.push_submission(Submission { transactions, submitter: Submitter::Peer(source) });
         }
         Event::PayloadChunk { transactions, .. } => context.verifier.push_chunk(transactions),
-        Event::PayloadComplete { block, payload } => context.verifier.push_payload(context, block, payload),
+        Event::PayloadComplete { block, payload } => {
+            // The network thread must not wait for a full queue.
+            context.storage_tasks.try_send(StorageTask::StagePayload(payload.clone())).ok();
+            context.verifier.push_payload(context, block, payload);
+        }
         Event::Request { peer, request_id, body } => {
             return sync_requests.push_request(peer, request_id, body);
         }

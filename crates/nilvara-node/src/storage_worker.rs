@@ -11,7 +11,7 @@ use nilvara_core::sync::{SyncInput, VerifiedSnapshot, find_conflict};
 use nilvara_ledger::SnapshotExport;
 use nilvara_network::{Event, Network};
 use nilvara_storage::{Result, SnapshotMetadata, Store};
-use nilvara_types::{CommittedBatch, ConsensusMessage, ExecutedBlock, PendingReason};
+use nilvara_types::{CommittedBatch, ConsensusMessage, ExecutedBlock, Payload, PendingReason};
 
 use crate::{
     consensus_worker::ConsensusTask, context::Context, ledger_worker::LedgerTask, stored_history::StoredHistory,
@@ -20,6 +20,8 @@ use crate::{
 
 /// Leaves the background thread time to free a segment before the free space is read again.
 const PRUNING_INTERVAL: Duration = Duration::from_millis(250);
+/// Before this version, a node can return to a release that cannot read staged payloads.
+const STAGING_BLOCK_VERSION: u8 = 5;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum BatchOrigin {
@@ -33,6 +35,8 @@ pub enum StorageTask {
         blocks: Vec<ExecutedBlock>,
         messages: Vec<ConsensusMessage>,
     },
+    /// Has just arrived, so its block will probably follow in a [`Self::Persist`].
+    StagePayload(Payload),
     StorePromise(Box<nilvara_consensus::RecoveryPromise>),
     StoreBatch {
         batch: CommittedBatch,
@@ -64,6 +68,8 @@ pub struct StorageWorker {
     /// The node's signatures that wait for the next commit.
     held_messages: Vec<ConsensusMessage>,
     held_ledger_tasks: Vec<LedgerTask>,
+    /// Is written once no other task waits.
+    arrived_payload: Option<Payload>,
     /// Whether the engine and sync have delivered different blocks for one height.
     has_rival_batch: bool,
     is_stopping: bool,
@@ -71,8 +77,17 @@ pub struct StorageWorker {
 
 impl StorageWorker {
     pub fn new(context: Arc<Context>, network: Network, store: Store) -> Self {
-        let (held_messages, held_ledger_tasks) = (Vec::new(), Vec::new());
-        Self { context, network, store, held_messages, held_ledger_tasks, has_rival_batch: false, is_stopping: false }
+        let (held_messages, held_ledger_tasks, arrived_payload, has_rival_batch, is_stopping) = Default::default();
+        Self {
+            context,
+            network,
+            store,
+            held_messages,
+            held_ledger_tasks,
+            arrived_payload,
+            has_rival_batch,
+            is_stopping,
+        }
     }
 
     /// Commits all queued tasks together. Returns at [`StorageTask::Stop`] or at the first failed write.
@@ -88,6 +103,9 @@ impl StorageWorker {
             time_task("Append", || group.try_for_each(|task| self.append_task(task)))?;
             time_task("Commit", || self.store.commit())?;
             self.release_results();
+            if let Some(payload) = self.arrived_payload.take_if(|_| tasks.is_empty() && !self.is_stopping) {
+                time_task("Stage", || self.stage_payload(payload))?;
+            }
         }
         Ok(())
     }
@@ -96,6 +114,7 @@ impl StorageWorker {
         match task {
             StorageTask::Persist { signing_state, blocks, messages } => {
                 blocks.iter().try_for_each(|block| self.store.append_block(block))?;
+                self.forget_payload(blocks.iter());
                 // A start with a wrong directory must leave the original trusted. An empty state assigns the disk identity.
                 let is_syncing = self.context.consensus_status.read().withheld_reason == Some(PendingReason::Syncing);
                 if is_syncing && messages.is_empty() && !signing_state.is_empty() {
@@ -105,6 +124,7 @@ impl StorageWorker {
                 }
                 self.held_messages.extend(messages);
             }
+            StorageTask::StagePayload(payload) => self.arrived_payload = Some(payload),
             StorageTask::StorePromise(promise) => self.context.recovery.key_files.lock().store_promise(*promise)?,
             StorageTask::StoreBatch { .. } if self.has_rival_batch => {}
             StorageTask::StoreBatch { batch, origin } => self.append_batch(batch, origin)?,
@@ -147,6 +167,20 @@ impl StorageWorker {
         Ok(())
     }
 
+    fn stage_payload(&mut self, payload: Payload) -> Result<()> {
+        let status = self.context.consensus_status.read().clone();
+        if status.schedules.version.get_value(status.signing.epoch) >= STAGING_BLOCK_VERSION {
+            self.store.stage_payload(payload)?;
+        }
+        self.store.commit()
+    }
+
+    /// Keeps `arrived_payload` from being written a second time. A wrong guess only costs time.
+    fn forget_payload<'a>(&mut self, mut stored_blocks: impl Iterator<Item = &'a ExecutedBlock>) {
+        self.arrived_payload
+            .take_if(|payload| stored_blocks.any(|executed| executed.payload.first() == payload.first()));
+    }
+
     fn append_batch(&mut self, batch: CommittedBatch, origin: BatchOrigin) -> Result<()> {
         let CommittedBatch { blocks, proof, next_table } = &batch;
         let last_header = &proof.headers[0];
@@ -161,6 +195,7 @@ impl StorageWorker {
             }
         }
         self.store.append_finalization(blocks, proof, next_table.as_ref())?;
+        self.forget_payload(blocks.iter().map(|(executed, _)| executed));
         if origin == (BatchOrigin::Engine { is_final: true }) {
             self.store.append_reported_block(last_header.height, last_header.compute_hash())?;
         }

@@ -2,15 +2,24 @@
 //!
 //! The part of the [`Block`] after its header is stored as one LZ4 block if that is shorter. The layout and the slots refer to the
 //! uncompressed encoding, so the record's length tells how many bytes that has saved. In storage format 1 it is always 0.
+//!
+//! A *split* record lacks the bytes of the transactions that are [staged](crate::staged_payload), and ends in their [`Extent`].
 
 use std::{ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_types::{Block, BlockHeader, ExecutedBlock, Hash, Rejection, Rejections, Transaction, encode};
 
-use crate::{ExecutedTransaction, Result, StorageError, record::RecordFile, segment::Location};
+use crate::{
+    ExecutedTransaction, Result, StorageError,
+    record::{Extent, RecordFile},
+    segment::Location,
+    staged_payload::StagedPayload,
+};
 
 const LAYOUT_BYTES: u64 = 96;
+const EXTENT_BYTES: u64 = 16;
+const SPLIT_FLAG: u32 = 1 << 31;
 
 /// A slot is a transaction's offset and its result: 0 if it has no rejection, else 1 plus the variant of the first one's reason.
 const SLOT_BYTES: u64 = 5;
@@ -25,6 +34,7 @@ pub struct BlockLayout {
     pub height: u64,
     pub timestamp_ms: u64,
     pub transaction_count: u32,
+    /// Includes [`SPLIT_FLAG`] in a split record.
     header_length: u32,
     block_length: u32,
     /// Equals `block_length` if the record has no payload.
@@ -50,6 +60,10 @@ impl BlockLayout {
         }
     }
 
+    fn get_header_length(&self) -> u64 {
+        (self.header_length & !SPLIT_FLAG).into()
+    }
+
     /// Returns the length of the encoded [`ExecutedBlock`], if the record has a payload.
     pub fn get_encoded_length(&self) -> Option<u64> {
         (self.encoded_length > self.block_length).then_some(self.encoded_length.into())
@@ -72,14 +86,23 @@ pub fn encode_record_without_payload(block: &Block) -> Vec<u8> {
 }
 
 pub fn encode_record(executed: &ExecutedBlock) -> Result<(BlockLayout, Vec<u8>)> {
+    encode_split_record(executed, None)
+}
+
+/// Like [`encode_record`], without the transactions of `staged`.
+pub fn encode_split_record(executed: &ExecutedBlock, staged: Option<&StagedPayload>) -> Result<(BlockLayout, Vec<u8>)> {
+    let (staged_lengths, staged_extent) =
+        staged.map_or((&[][..], None), |staged| (&staged.lengths, Some(staged.extent)));
+    let transactions = &executed.payload[staged_lengths.len()..];
+    let lengths = staged_lengths.iter().map(|&length| length as usize);
     let mut layout =
         BlockLayout { transaction_count: executed.payload.len() as u32, ..BlockLayout::new(&executed.block) };
     let mut slots = Vec::with_capacity((executed.payload.len() + 1) * SLOT_BYTES as usize);
     let mut offset = layout.block_length as usize + size_of::<u32>();
-    for (index, transaction) in (0..).zip(executed.payload.iter()) {
+    for (index, length) in (0..).zip(lengths.chain(transactions.iter().map(Transaction::encoded_length))) {
         slots.extend((offset as u32).to_le_bytes());
         slots.push(executed.rejections.select_transaction(index).first().map_or(0, |first| first.reason as u8 + 1));
-        offset += transaction.encoded_length();
+        offset += length;
     }
     slots.extend((offset as u32).to_le_bytes());
     let encoded_length = offset + measure_encoding(&executed.rejections);
@@ -88,15 +111,21 @@ pub fn encode_record(executed: &ExecutedBlock) -> Result<(BlockLayout, Vec<u8>)>
         return Err(StorageError::InvalidWrite(cause));
     }
     layout.encoded_length = encoded_length as u32;
-    let mut content = Vec::with_capacity(LAYOUT_BYTES as usize + encoded_length + slots.len());
+    layout.header_length |= staged.map_or(0, |_| SPLIT_FLAG);
+    let own_length = encoded_length - staged_extent.map_or(0, |extent| extent.length as usize);
+    let mut content = Vec::with_capacity((LAYOUT_BYTES + EXTENT_BYTES) as usize + own_length + slots.len());
     (layout, &executed.block).serialize(&mut content).expect("encoding into memory cannot fail");
-    let body_offset = LAYOUT_BYTES as usize + layout.header_length as usize;
+    let body_offset = (LAYOUT_BYTES + layout.get_header_length()) as usize;
     let compressed_body = lz4_flex::block::compress(&content[body_offset..]);
     if body_offset + compressed_body.len() < content.len() {
         content.splice(body_offset.., compressed_body);
     }
-    (&executed.payload, &executed.rejections).serialize(&mut content).expect("encoding into memory cannot fail");
+    content.extend(layout.transaction_count.to_le_bytes());
+    (transactions.iter().try_for_each(|transaction| transaction.serialize(&mut content)))
+        .and_then(|()| executed.rejections.serialize(&mut content))
+        .expect("encoding into memory cannot fail");
     content.extend(slots);
+    content.extend(staged_extent.iter().flat_map(encode));
     Ok((layout, content))
 }
 
@@ -117,13 +146,69 @@ impl StoredBlock {
         Ok(Self { layout: file.decode_range(location.extent, 0..LAYOUT_BYTES)?, location })
     }
 
+    /// Returns the extent of the staged transactions, which is empty unless the record is split, and the record's length with them.
+    fn read_staged_extent(&self, file: &RecordFile) -> Result<(Extent, u64)> {
+        let extent = self.location.extent;
+        if self.layout.header_length & SPLIT_FLAG == 0 {
+            return Ok((Extent { offset: 0, length: 0 }, extent.length));
+        }
+        let own_length = extent.length.saturating_sub(EXTENT_BYTES);
+        let staged: Extent = file.decode_range(extent, own_length..extent.length)?;
+        Ok((staged, own_length + staged.length))
+    }
+
+    /// Returns the length of the result of [`Self::read_joined_record`].
+    pub fn read_joined_length(&self, file: &RecordFile) -> Result<u64> {
+        Ok(self.read_staged_extent(file)?.1)
+    }
+
+    /// Returns the record in the form that is not split.
+    pub fn read_joined_record(&self, file: &RecordFile) -> Result<(BlockLayout, Vec<u8>)> {
+        let layout = BlockLayout { header_length: self.layout.header_length & !SPLIT_FLAG, ..self.layout };
+        let (staged, length) = self.read_staged_extent(file)?;
+        let mut content = self.read_joined_range(file, staged, length, 0..length)?;
+        content[..LAYOUT_BYTES as usize].copy_from_slice(&encode(&layout));
+        Ok((layout, content))
+    }
+
+    /// Reads `range` of the record as if it had the `staged` transactions, and with them `length` bytes.
+    fn read_joined_range(&self, file: &RecordFile, staged: Extent, length: u64, range: Range<u64>) -> Result<Vec<u8>> {
+        let extent = self.location.extent;
+        if staged.length == 0 {
+            return file.read_range(extent, range);
+        }
+        let saved_length = self.layout.get_record_length() - length;
+        let staged_start = LAYOUT_BYTES + u64::from(self.layout.block_length) - saved_length + size_of::<u32>() as u64;
+        let staged_end = staged_start + staged.length;
+        let mut bytes = Vec::new();
+        // Each part's extent, its range in the joined record, and the offset in that record of the extent's start.
+        for (extent, part, shift) in [
+            (extent, 0..staged_start, 0),
+            (staged, staged_start..staged_end, staged_start),
+            (extent, staged_end..u64::MAX, staged.length),
+        ] {
+            let (start, end) = (range.start.max(part.start), range.end.min(part.end));
+            if start < end {
+                let part_bytes = file.read_range(extent, start - shift..end - shift)?;
+                if bytes.is_empty() { bytes = part_bytes } else { bytes.extend(part_bytes) }
+            }
+        }
+        Ok(bytes)
+    }
+
     /// Reads `range` of the uncompressed record after its layout.
     fn read_range(&self, file: &RecordFile, range: Range<u64>) -> Result<Vec<u8>> {
         let extent = self.location.extent;
-        let read_stored = |start: u64, end: u64| file.read_range(extent, LAYOUT_BYTES + start..LAYOUT_BYTES + end);
-        let (body_start, body_end) = (u64::from(self.layout.header_length), u64::from(self.layout.block_length));
-        let saved_length = self.layout.get_record_length() - extent.length;
-        if saved_length == 0 || range.end <= body_start {
+        let (body_start, body_end) = (self.layout.get_header_length(), u64::from(self.layout.block_length));
+        if range.end <= body_start {
+            return file.read_range(extent, LAYOUT_BYTES + range.start..LAYOUT_BYTES + range.end);
+        }
+        let (staged, length) = self.read_staged_extent(file)?;
+        let read_stored = |start: u64, end: u64| {
+            self.read_joined_range(file, staged, length, LAYOUT_BYTES + start..LAYOUT_BYTES + end)
+        };
+        let saved_length = self.layout.get_record_length() - length;
+        if saved_length == 0 {
             return read_stored(range.start, range.end);
         }
         if range.start >= body_end {
@@ -144,7 +229,7 @@ impl StoredBlock {
     }
 
     pub fn read_header(&self, file: &RecordFile) -> Result<BlockHeader> {
-        self.decode_range(file, 0..self.layout.header_length.into())
+        self.decode_range(file, 0..self.layout.get_header_length())
     }
 
     pub fn read_block(&self, file: &RecordFile) -> Result<Arc<Block>> {

@@ -86,7 +86,7 @@ enum KeptRecord {
 impl KeptRecord {
     fn encode_content(self, file: &RecordFile) -> Result<(RecordKind, RecordKey, Vec<u8>)> {
         let (layout, content) = match self {
-            Self::UnchangedBlock(block) => (block.layout, file.read_extent(block.location.extent)?),
+            Self::UnchangedBlock(block) => block.read_joined_record(file)?,
             Self::PrunedBlock(block) => encode_pruned_record(&block.read_executed_block(file)?)?,
             Self::Finalization { blocks, extent } => {
                 let record = FinalizationRecord { blocks, ..file.decode_extent(extent)? };
@@ -249,7 +249,7 @@ impl SegmentRewriter {
         } else {
             KeptRecord::UnchangedBlock(stored)
         });
-        plan.estimated_length += stored.location.extent.length.saturating_sub(saved_length);
+        plan.estimated_length += stored.read_joined_length(file)?.saturating_sub(saved_length);
         plan.payload_length += layout.get_payload_length();
         Ok(())
     }

@@ -31,6 +31,8 @@ pub const FORMAT_FILE: &str = "format";
 const LOCK_FILE: &str = "lock";
 const ADDRESS_FILE: &str = "peers";
 const FORMAT: &str = "nilvara-storage 4";
+/// Adds staged payloads. A directory gets it with the first of them, so that a node can return to format 4's release until then.
+const STAGING_FORMAT: &str = "nilvara-storage 5";
 /// Differs only in the versions of its blocks and proofs.
 const THIRD_FORMAT: &str = "nilvara-storage 3";
 /// Each format only adds kinds of records and files, so it reads older directories as they are.
@@ -79,6 +81,7 @@ pub struct DataDirectory {
     pub is_initialized: bool,
     pub has_legacy_format: bool,
     is_format_outdated: bool,
+    has_staging_format: bool,
     _mount_guard: MountGuard,
     pub lock: Arc<FileLock>,
 }
@@ -112,12 +115,13 @@ impl DataDirectory {
         let format_path = path.join(FORMAT_FILE);
         let format = read_format(&format_path)?;
         let is_initialized = format.is_some();
+        let has_staging_format = format.as_deref() == Some(STAGING_FORMAT);
         let (mut has_legacy_format, mut is_format_outdated) = (false, false);
         if let Some(found) = format {
             has_legacy_format = found == LEGACY_FORMAT || found == PREVIOUS_FORMAT;
             is_format_outdated = has_legacy_format || found == THIRD_FORMAT;
-            if found != FORMAT && !is_format_outdated {
-                return Err(StorageError::UnsupportedFormat { path: format_path, found, expected: FORMAT });
+            if found != FORMAT && !is_format_outdated && !has_staging_format {
+                return Err(StorageError::UnsupportedFormat { path: format_path, found, expected: STAGING_FORMAT });
             }
         }
         Ok(Self {
@@ -126,6 +130,7 @@ impl DataDirectory {
             is_initialized,
             has_legacy_format,
             is_format_outdated,
+            has_staging_format,
             lock: lock.into(),
         })
     }
@@ -156,10 +161,20 @@ impl DataDirectory {
     pub fn write_format_file(&self) -> Result<()> {
         let path = self.path.join(FORMAT_FILE);
         let temporary_path = path.with_added_extension(TEMPORARY_EXTENSION);
-        fs::write(&temporary_path, format!("{FORMAT}\n")).with_path(&temporary_path)?;
+        let format = if self.has_staging_format { STAGING_FORMAT } else { FORMAT };
+        fs::write(&temporary_path, format!("{format}\n")).with_path(&temporary_path)?;
         sync_path(&temporary_path)?;
         fs::rename(&temporary_path, &path).with_path(&path)?;
         sync_path(&self.path)
+    }
+
+    /// Returns `false` until [`Self::upgrade_format`] has ended an older format.
+    pub fn allow_staged_payloads(&mut self) -> Result<bool> {
+        if !self.is_format_outdated && !std::mem::replace(&mut self.has_staging_format, true) {
+            check_mount(&self.path)?;
+            self.write_format_file()?;
+        }
+        Ok(self.has_staging_format)
     }
 
     pub fn upgrade_format(&mut self) -> Result<()> {

@@ -66,6 +66,7 @@ mod segment_reader;
 mod signers;
 mod snapshot;
 mod span_cache;
+mod staged_payload;
 mod store;
 mod worker;
 

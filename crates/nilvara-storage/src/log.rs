@@ -15,7 +15,7 @@ use nilvara_types::{
 
 use crate::{
     Result, StorageError,
-    block_record::{StoredBlock, encode_record, encode_record_without_payload},
+    block_record::{StoredBlock, encode_record_without_payload, encode_split_record},
     directory::ARCHIVE_DIRECTORY,
     first_start::SignerRecord,
     history::{History, HistoryView},
@@ -27,6 +27,7 @@ use crate::{
     segment_files::{HEIGHTS_EXTENSION, HeightEntry, SegmentFiles},
     segment_reader::SegmentReader,
     signers::SigningRecord,
+    staged_payload::StagedPayloads,
 };
 
 pub const PRUNING_FILE: &str = "pruned";
@@ -149,7 +150,7 @@ pub fn replay_segment(segment: &ScannedSegment) -> Result<(LogState, Vec<HeightE
             }
             RecordKind::Signing => state.signing = Some(file.decode_extent(extent)?),
             RecordKind::UnsignedState => state.unsigned_state = file.decode_extent(extent)?,
-            RecordKind::UnboundedHeight => {}
+            RecordKind::UnboundedHeight | RecordKind::Payload => {}
             RecordKind::Reporting => state.reporting = file.decode_extent(extent)?,
             RecordKind::LegacySigningState => {
                 let (key, signing_state) = file.decode_extent(extent)?;
@@ -208,6 +209,7 @@ pub struct Log {
     pub segment: SegmentWriter,
     /// The stored blocks that extended the final block when the log was opened, parents first.
     pub tentative_blocks: Vec<ExecutedBlock>,
+    pub staged_payloads: StagedPayloads,
     uncommitted_entries: Vec<HeightEntry>,
 }
 
@@ -274,7 +276,8 @@ impl Log {
             pruning_limit: Default::default(),
             state_working_bytes: Default::default(),
         });
-        let log = Self { history, state, segment, tentative_blocks: Vec::new(), uncommitted_entries: Vec::new() };
+        let (tentative_blocks, staged_payloads, uncommitted_entries) = Default::default();
+        let log = Self { history, state, segment, tentative_blocks, staged_payloads, uncommitted_entries };
         Ok(Self { tentative_blocks: log.read_tentative_blocks()?, ..log })
     }
 
@@ -303,7 +306,8 @@ impl Log {
     pub fn append_block(&mut self, executed: &ExecutedBlock) -> Result<()> {
         let block = &executed.block;
         if block.height() > self.state.stored_height && !self.state.tentative_blocks.contains_key(&block.hash()) {
-            let (layout, content) = encode_record(executed)?;
+            let staged = self.staged_payloads.take_prefix(&executed.payload);
+            let (layout, content) = encode_split_record(executed, staged.as_ref())?;
             let location = self.segment.append_record(RecordKind::Block, &content)?;
             self.state.tentative_blocks.insert(block.hash(), StoredBlock { layout, location });
         }
@@ -347,6 +351,7 @@ impl Log {
         let location = self.segment.append_record(RecordKind::Finalization, &encode(&record))?;
         let entries = self.state.apply_finalization(&record, location).expect("the blocks were just stored");
         self.uncommitted_entries.extend(entries);
+        self.staged_payloads.remove_expired(self.state.stored_height);
         Ok(())
     }
 
@@ -382,6 +387,7 @@ impl Log {
         create_segment(directory, id, records)?;
         let scanned = ScannedSegment::from_file(directory, id)?;
         let (state, entries) = replay_segment(&scanned)?;
+        self.staged_payloads = StagedPayloads::default();
         std::mem::replace(&mut self.segment, scanned.into_writer()?).mark_sealed()?;
         let is_installed = std::mem::replace(&mut self.state, state).installed_height < self.state.installed_height;
 

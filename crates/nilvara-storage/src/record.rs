@@ -51,6 +51,8 @@ pub enum RecordKind {
     UnsignedState,
     /// No longer written, and ignored.
     UnboundedHeight,
+    /// Of storage format 5.
+    Payload,
 }
 
 #[cfg(test)]

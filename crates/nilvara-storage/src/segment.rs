@@ -163,6 +163,11 @@ impl SegmentWriter {
         Ok(Location { segment: self.id, extent: self.records.append_record(kind, content)? })
     }
 
+    /// For a record that does not change what the node reports.
+    pub fn get_record_writer(&mut self) -> &mut RecordWriter {
+        &mut self.records
+    }
+
     pub fn has_uncommitted_records(&self) -> bool {
         self.records.has_unsynced_records()
     }

@@ -41,6 +41,8 @@ const OPEN_RETRY_DELAYS: [Duration; 3] = [Duration::from_millis(100), Duration::
 const SNAPSHOT_RESERVE_DIVISOR: u64 = 256;
 /// Without pruning for space, the node stops below this fraction of `reserved_bytes`, and snapshots leave twice as much.
 const STOP_RESERVE_DIVISOR: u64 = 64;
+/// A segment stays open for this fraction of `segment_bytes` after a staged payload that lacks its block.
+const STAGED_BLOCK_DIVISOR: u64 = 16;
 
 type SnapshotJob = (SnapshotMetadata, Box<dyn ExactSizeIterator<Item = Vec<u8>> + Send>);
 
@@ -297,6 +299,21 @@ impl Store {
         self.guard_write(|store| store.log.append_block(block))
     }
 
+    /// Appends the transactions of a large `payload` before its block is known or executed, which shortens a later
+    /// [`Self::append_block`]. Changes nothing that the store returns. Releases up to 1e56fed8 cannot open the directory afterwards.
+    pub fn stage_payload(&mut self, payload: Payload) -> Result<()> {
+        self.guard_write(|store| {
+            let Log { staged_payloads, segment, state, .. } = &mut store.log;
+            if segment.get_length() < store.segment_bytes
+                && let Some(lengths) = staged_payloads.measure_payload(&payload, segment.get_length())
+                && store.directory.allow_staged_payloads()?
+            {
+                staged_payloads.append_payload(segment, payload, lengths, state.stored_height)?;
+            }
+            Ok(())
+        })
+    }
+
     /// Replaces the signing state of the key that the store was opened with. The disk then passes the next
     /// identity check, so after a failed check `signing_state` itself must record what may have been forgotten.
     pub fn append_signing_state(&mut self, signing_state: &[u8]) -> Result<()> {
@@ -487,7 +504,10 @@ impl Store {
                 store.index_writer.add_block(height, payload);
             }
             store.log.publish_heights();
-            if store.log.segment.get_length() >= store.segment_bytes {
+            // The block of a staged payload must follow in the same segment.
+            let staged_end = store.log.staged_payloads.get_end_offset().unwrap_or(0);
+            let max_length = store.segment_bytes.max(staged_end + store.segment_bytes / STAGED_BLOCK_DIVISOR);
+            if store.log.segment.get_length() >= max_length {
                 store.log.rotate_segment()?;
             }
             // After a conflict, the certificates show which keys have signed both histories.

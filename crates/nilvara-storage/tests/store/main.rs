@@ -9,3 +9,4 @@ mod fetched;
 mod history;
 mod mutations;
 mod recovery;
+mod staged_payloads;

@@ -258,7 +258,7 @@ fn directory_is_locked_and_bound_to_one_network_and_format() {
     drop(opened);
     fixture.genesis.name = "other".into();
     assert!(matches!(fixture.open_store(), Err(StorageError::WrongNetwork { .. })));
-    fs::write(fixture.path().join("format"), "nilvara-storage 5\n").unwrap();
+    fs::write(fixture.path().join("format"), "nilvara-storage 6\n").unwrap();
     assert!(matches!(fixture.open_store(), Err(StorageError::UnsupportedFormat { .. })));
 }
 
