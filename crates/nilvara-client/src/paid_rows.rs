@@ -4,8 +4,8 @@
 use std::collections::BTreeSet;
 
 use nilvara_api::{
-    ActionKind, BlockPageQuery, ErrorCode, PaymentState, PaymentStatus, ReferenceLookupRequest, is_number,
-    normalize_reference, unquote_reference,
+    ActionKind, BlockPageQuery, ErrorCode, Event, PaymentState, PaymentStatus, ReferenceLookupRequest, TransferView,
+    is_number, normalize_reference, unquote_reference,
 };
 use nilvara_types::{
     Action, Domain, Hash, LaneKey, LockMode, LockName, Payment, PaymentId, PaymentLock, PublicKey, RETIRED_LANES,
@@ -106,6 +106,34 @@ impl From<&PaymentStatus> for RowState {
     }
 }
 
+impl RowState {
+    /// `row` is the status of the row id of the invoice in `action`. An edited draft can give that id to another payment, which
+    /// counts as the row unless the block on `node` shows that it pays something else.
+    pub async fn read((client, node): (&Client, &NodeClient), row: &PaymentStatus, action: &Action) -> Self {
+        let state = Self::from(row);
+        let may_be_foreign = row.reuse_height.is_none() && row.content_hash != Some(action.compute_content_hash());
+        let (&Self::Paid(id), Some(position), true) = (&state, row.position, may_be_foreign) else { return state };
+        let query = BlockPageQuery { from_index: position.index, limit: Some(1) };
+        let events = match node.get_block_transactions(position.height, query).await {
+            Err(error) if error.is_retryable() && error.find_url_without_history().is_none() => return Self::Undecided,
+            result => result.map(|page| page.events).unwrap_or_default(),
+        };
+        let is_foreign_leg = |leg: &TransferView| {
+            client.genesis().parse_asset(&leg.asset).is_ok_and(|asset| {
+                let (recipient, amount, reference) = (leg.recipient, leg.amount, leg.reference.clone());
+                compute_row_id(&Transfer { recipient, asset, amount, reference }) != row.payment_id
+            })
+        };
+        let is_foreign = |event: &Event| {
+            let requested = event.instructions.iter().filter(|view| view.payment_id == row.payment_id);
+            let settled = event.transfers.iter().filter(|leg| leg.payment_id == Some(row.payment_id));
+            let legs = Vec::from_iter(settled.chain(requested.flat_map(|view| &view.legs)));
+            event.id == id && !legs.is_empty() && legs.into_iter().all(is_foreign_leg)
+        };
+        if events.iter().any(is_foreign) { Self::Unpaid } else { state }
+    }
+}
+
 /// The rows that releases before block version 4 have paid for one account. They have no payment id.
 #[derive(Debug, Default)]
 pub(crate) struct LegacyRows {
@@ -180,7 +208,9 @@ impl Client {
                 let (rows, height) = (LegacyRows::default(), list.checked_height);
                 rows.find_rows((self, &node), sender, &[transfer], height, self.from_height).await
             };
-            match (RowState::from(&list.results[0]), list.withheld_reason) {
+            let row = &list.results[0];
+            let read_state = async |node: NodeClient| Ok(RowState::read((self, &node), row, action).await);
+            match (self.call_with_retries(read_state).await?, list.withheld_reason) {
                 (RowState::Paid(id), _) => break Some(id),
                 (_, Some(reason)) => return Err(RequestError::WithheldFinality(reason).into()),
                 (RowState::Unpaid, None) => break self.call_with_retries(find_legacy_row).await?[0],

@@ -399,7 +399,8 @@ impl Group {
                 (entry.needs_row, steps[index]) = (true, Step::Wait);
                 continue;
             };
-            match RowState::from(&row) {
+            let source = (&self.client, &self.failover.limit_request(node, STATUS_BYTES));
+            match RowState::read(source, &row, &entry.payment.action).await {
                 RowState::Paid(id) if is_conflict => steps[index] = Step::Fail(PaymentFailure::PaidRow(id)),
                 _ if is_conflict => {}
                 state => {

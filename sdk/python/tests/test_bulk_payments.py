@@ -14,6 +14,8 @@ import pytest
 from devnet import Devnet, create_address, run_command, start_command, wait_until
 from nilvara import Account, Client, Draft, PaidRowError, RejectedError, Transfer, VerificationError, Wallet
 from nilvara._batch import Batch
+from nilvara._paid_rows import Row
+from nilvara._payment_call import PaymentCall
 from servers import Request, create_refusal, run_server
 
 
@@ -161,3 +163,22 @@ def test_keyless_transfer_asks_for_the_history_of_its_row(devnet: Devnet, tmp_pa
             wallet.send_transfer(Transfer(recipient, "USD", 5, "INV-1"))
         has_history = False
         assert wallet.send_transfer(Transfer(recipient, "USD", 5, "INV-2")).is_final
+
+
+def test_transfer_pays_an_invoice_whose_row_id_another_payment_has_taken(devnet: Devnet) -> None:
+    recipient, genesis, wallet = create_address(), devnet.client.genesis, Wallet(devnet.client, devnet.keys[2])
+    account = Account(devnet.client, wallet.address, retention_key=devnet.keys[2])
+    unpaid, paid = (Transfer(recipient, "USD", 5, reference) for reference in ("INV-1", "INV-2"))
+    for transfer, reference in [(unpaid, "FEE-1"), (paid, " inv-2")]:
+        row, action = (
+            Row.from_transfer(transfer, genesis),
+            Transfer(recipient, "USD", 1, reference).to_operation(genesis),
+        )
+        assert row and wallet._engine.run_call(PaymentCall(bytes.fromhex(row.payment_id), action, 120)).is_final
+    with pytest.raises(PaidRowError):
+        account.prepare_transfers([paid], idempotency_key=f"{recipient}-draft")
+    with pytest.raises(PaidRowError):
+        wallet.send_transfer(paid, idempotency_key=recipient)
+    assert account.prepare_transfers([unpaid], idempotency_key=f"{recipient}-draft")
+    wallet.send_transfer(unpaid, idempotency_key=recipient)
+    assert devnet.client.get_balances(recipient)["USD"] == 7

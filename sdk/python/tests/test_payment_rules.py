@@ -5,7 +5,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from threading import Event, get_ident
@@ -22,6 +22,7 @@ from nilvara import (
     PaymentConflictError,
     PermanentRefusalError,
     RejectedError,
+    RequestError,
     Transfer,
     UnresolvedError,
     Wallet,
@@ -354,3 +355,18 @@ def test_long_poll_of_a_stream_ends_when_a_later_call_leaves_its_node(
         node.record_outcome("final", first_node.batches[0])
         first_node.head["withheld_reason"] = "insufficient_signers"
         assert all(call.result(100).is_final for call in calls)
+
+
+@pytest.mark.parametrize("cause", ["history_unavailable", "malformed_request"])
+def test_keyless_transfer_omits_the_check_of_its_row_only_for_missing_history(node: ScriptedNode, cause: str) -> None:
+    def refuse_old_heights(request: Request) -> None:
+        if "/payments/lookup" in request.path and json.loads(request.body)["from_height"] is None:
+            return request.send_json(create_refusal(cause), 400)
+        if request.path.partition("?")[0].endswith(KEY.address):
+            return request.send_json({"address": KEY.address, "height": node.head["checked_height"], "lanes": []})
+        node.handle_request(request)
+
+    node.on_batch = lambda batch: node.record_outcome("final", batch)
+    with run_server(refuse_old_heights) as url, suppress(RequestError):
+        Wallet(Client(url, node.genesis), KEY).send_transfer(TRANSFER._replace(reference="INV-1"), timeout=30)
+    assert len(node.batches) == (cause == "history_unavailable")

@@ -204,13 +204,15 @@ async fn plain_transaction_yields_to_a_row() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn transfer_pays_an_invoice_whose_row_id_another_payment_has_taken() {
-    let (node, transfer) = (crate::start_node(), create_invoice_transfer("INV-1"));
-    let payment = Payment::new(compute_row_id(&transfer), None, Action::Transfer(create_invoice_transfer("FEE-1")));
-    node.finalize_transactions(&[node.sign_batch(0, 1, vec![payment])]);
-    let result = node.finalize_until(create_wallet(&[&node]).send_transfer_once(transfer, "a", WAIT)).await;
-    result.expect("known issue: the check reads only the status of the row's id");
+    for (reference, is_paid) in [("FEE-1", false), (" inv-1", true)] {
+        let (node, transfer) = (crate::start_node(), create_invoice_transfer("INV-1"));
+        let action = Action::Transfer(Transfer { amount: 7, ..create_invoice_transfer(reference) });
+        let row = node.sign_batch(0, 1, vec![Payment::new(compute_row_id(&transfer), None, action)]);
+        node.finalize_transactions(std::slice::from_ref(&row));
+        let result = node.finalize_until(create_wallet(&[&node]).send_transfer_once(transfer, "a", WAIT)).await;
+        if is_paid { assert_paid_row(result, &row) } else { assert_eq!(result.unwrap().status, PaymentState::Final) }
+    }
 }
 
 #[tokio::test]

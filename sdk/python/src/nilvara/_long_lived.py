@@ -67,7 +67,9 @@ def check_unpaid_row(pool: NodePool, sender: bytes, row: Row | None, from_height
     address = format_address(sender)
     head, [status] = look_up_payments(pool, address, [bytes.fromhex(row.payment_id)], from_height, min_height)
     if status.is_final or status.is_queued:
-        raise PaidRowError(status.id)
+        answers = pool.call_all_nodes(lambda node, timeout: [row.is_id_taken(status, node, pool.genesis, timeout)])
+        if [True] not in answers:
+            raise PaidRowError(status.id)
     check_withheld_reason(head.withheld_reason)
     if status.status == "pending":
         raise RequestError(f"a row of `nilvara pay` with this reference is pending in {status.id}; retry later")

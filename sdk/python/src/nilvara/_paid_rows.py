@@ -9,12 +9,13 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from ._address import parse_address
-from ._batch import LOCK_NAME_LENGTH, PAYMENT_ID_LENGTH, Payment
-from ._encoding import Domain, compute_hash, encode_string
+from ._batch import LOCK_NAME_LENGTH, PAYMENT_ID_LENGTH, Payment, compute_content_hash
+from ._encoding import Domain, Json, compute_hash, encode_string
 from ._http import Node
 from ._lanes import RETIRED_LANES
 from .errors import RequestError
 from .genesis import Genesis
+from .status import PaymentStatus
 from .transaction import Leg, Transfer, compute_lane_key
 
 # Earlier releases replaced the later digits of a number with zeros before they selected its lane.
@@ -81,6 +82,24 @@ class Row(NamedTuple):
         row = cls.from_transfer(Transfer(leg.recipient, leg.asset, leg.amount, leg.reference), genesis)
         return row if row and row.payment_id != payment.id.hex() else None
 
+    def is_id_taken(self, status: PaymentStatus, node: Node, genesis: Genesis, timeout: float) -> bool:
+        """Returns whether the block of `status` shows that `payment_id` pays something else, as an edited draft can."""
+        if not (status.is_final or status.is_queued) or not status.position or status.reuse_height is not None:
+            return False
+        if status.content_hash == compute_content_hash(self.transfer.to_operation(genesis)):
+            return False
+        views = []
+        for event in _fetch_events(node, status.position.height, status.position.transaction_index, timeout):
+            if event["id"] == status.transaction_id:
+                views += [view for view in event["transfers"] if view.get("payment_id") == self.payment_id]
+                instructions = [view for view in event.get("instructions", []) if view["payment_id"] == self.payment_id]
+                views += [view for instruction in instructions for view in instruction["legs"]]
+        legs = [Leg.from_json(view, genesis) for view in views]
+        rows = [
+            Row.from_transfer(Transfer(leg.recipient, leg.asset, leg.amount, leg.reference), genesis) for leg in legs
+        ]
+        return bool(rows) and not any(row and row.payment_id == self.payment_id for row in rows)
+
     def list_retired_lanes(self) -> set[int]:
         """Returns the lanes in which the releases `c5a38ba` and `9d47542` signed the row."""
         recipient, reference, lanes = parse_address(self.transfer.recipient), self.transfer.reference, set()
@@ -130,10 +149,16 @@ class LegacyRows:
 
 def _has_key(node: Node, position: dict[str, int], timeout: float) -> bool:
     """A payment with a key can be in a row's lane, and has a nonce. Without its block, it may be the row."""
-    path, query = f"blocks/{position['height']}/transactions", {"from_index": position["index"], "limit": 1}
+    events = _fetch_events(node, position["height"], position["index"], timeout)
+    return any(event.get("nonce") is not None for event in events)
+
+
+def _fetch_events(node: Node, height: int, index: int, timeout: float) -> list[Json]:
+    """Returns the event at that position, or none if `node` lacks the block."""
     try:
-        return any(event.get("nonce") is not None for event in node.fetch_json(path, query, None, timeout)["events"])
+        page = node.fetch_json(f"blocks/{height}/transactions", {"from_index": index, "limit": 1}, None, timeout)
     except RequestError as error:
         if error.code != "history_unavailable":
             raise
-        return False
+        return []
+    return list(page["events"])

@@ -167,7 +167,7 @@ class PaymentRun:
         node_count, now = len(self._pool.nodes), time.monotonic()
         if error and not error.is_retryable and not call.attempt:
             call.failed_nodes |= {node}
-            call.last_refusal = error
+            call.last_refusal = call.last_refusal if error.code == "history_unavailable" else error
         # After a halt, another node's outcome would be misleading.
         if error and error.code == "halted":
             call.update_status(call.status.withdraw_outcome())
@@ -242,6 +242,7 @@ class PaymentRun:
                 else:
                     unsigned[payment].append(call)
         try:
+            self._clear_taken_rows([call for call, _ in row_calls], views)
             legacy_ids = self._find_legacy_rows([call for call, _ in row_calls], head, seen_height)
         except RequestError as error:
             self._row_error, row_calls = error, []
@@ -263,6 +264,14 @@ class PaymentRun:
         # A node that is only a block behind another one still serves new payments.
         is_behind = not head.is_advancing(seen_height) and any(call.is_unconfirmed for call in calls)
         return bool(head.withheld_reason) or is_behind or any(view["status"] == "unknown" for view in views.values())
+
+    def _clear_taken_rows(self, calls: list[PaymentCall], views: dict[str, Json]) -> None:
+        """Marks each row in `views` as unpaid whose id belongs to another payment."""
+        for row in (call.row for call in calls if call.row and views[call.row.payment_id]["position"]):
+            status = PaymentStatus.from_json(views[row.payment_id])
+            with limit_requests(self._request_deadline):
+                if row.is_id_taken(status, self._node, self._pool.genesis, self._failover.response_timeout):
+                    views[row.payment_id] = views[row.payment_id] | {"status": "not_found"}
 
     def _find_legacy_rows(self, calls: list[PaymentCall], head: LedgerHead, seen_height: int) -> dict[str, str]:
         """Raises `RequestError` unless the node can show that a row is unpaid."""

@@ -408,7 +408,7 @@ class Wallet:
                 fallback_call = copy(call)
                 call.from_height = self._from_height and min(self._from_height, entry.from_height)
                 self._engine.run_calls([call], on_status)
-                if call.attempt or len(call.failed_nodes) < len(self._pool.nodes):
+                if call.attempt or call.last_refusal or len(call.failed_nodes) < len(self._pool.nodes):
                     return call.get_outcome()
                 call = fallback_call
             return self._engine.run_call(call, on_status)
