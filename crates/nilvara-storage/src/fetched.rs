@@ -12,7 +12,7 @@ use crate::{
     block_record::{StoredBlock, encode_pruned_record, encode_record},
     directory::{remove_file, require_available_bytes},
     log::FinalizationRecord,
-    record::{AtomicFile, RecordKind},
+    record::{AtomicFile, RecordFile, RecordKind},
     segment::{LOG_EXTENSION, Location, SegmentId, list_segments},
     segment_files::{HEIGHTS_EXTENSION, HeightEntry},
 };
@@ -39,7 +39,7 @@ impl StoreReader {
     }
 
     /// Returns the heights of the next segment that the fetched tier should get: one with a damaged block, or else in turn those
-    /// of lost log segments and the highest missing one, if pruning would keep them.
+    /// of lost log segments and the highest missing one, if pruning would keep them or the served accounts' history lacks them.
     /// A damaged height is returned again only after a further failed read.
     pub fn take_missing_heights(&self) -> Option<RangeInclusive<u64>> {
         self.reread_damaged_blocks();
@@ -49,7 +49,7 @@ impl StoreReader {
         let damaged_height = damaged_height.filter(|height| gap_height < min_height || !self.is_repair_queued(*height));
         damaged_height.map(|height| self.compute_segment_heights(height)).or_else(|| {
             let gap_heights = self.find_missing_heights_below(gap_height + 1).filter(|_| gap_height >= min_height);
-            self.rotate_repair_queue(min_height, gap_heights)
+            self.rotate_repair_queue(min_height, gap_heights.or_else(|| self.find_skipped_heights()))
         })
     }
 
@@ -172,6 +172,7 @@ impl FetchedWriter {
     }
 
     /// Appends the next verified blocks. Returns the writer, or `None` once the segment is durable, indexed and readable.
+    /// Of blocks that pruning would not keep, only the served accounts' history is stored.
     pub fn append_batch(mut self, batch: CommittedBatch) -> Result<Option<Self>> {
         if self.stage_blocks(&batch)? { self.commit_segment(batch.proof).map(|()| None) } else { Ok(Some(self)) }
     }
@@ -199,6 +200,15 @@ impl FetchedWriter {
 
     fn commit_segment(mut self, proof: FinalityProof) -> Result<()> {
         let (segment, writer) = (self.segment, &mut self.file.writer);
+        let heights = segment.first_height..segment.number + 1;
+        if self.reader.list_skipped_heights().gaps(&heights).next().is_none() {
+            writer.flush_buffer()?;
+            let file = RecordFile::open(&writer.file().path)?;
+            return self.reader.extract_skipped_blocks(heights, |height| {
+                let (block, risk) = &self.blocks[(height - segment.first_height) as usize];
+                Ok((block.read_executed_block(&file)?, *risk))
+            });
+        }
         let record = encode(&FinalizationRecord { blocks: Vec::new(), proof });
         let finalization = Location { segment, extent: writer.append_record(RecordKind::Finalization, &record)? };
         self.file.commit()?;

@@ -266,7 +266,7 @@ impl RecordWriter {
         Ok(())
     }
 
-    fn flush_buffer(&mut self) -> Result<()> {
+    pub fn flush_buffer(&mut self) -> Result<()> {
         self.file.file.write_all_at(&self.buffer, self.buffer_offset).with_path(&self.file.path)?;
         self.buffer_offset = self.get_end_offset();
         self.buffer.clear();

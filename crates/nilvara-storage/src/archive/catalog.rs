@@ -12,7 +12,7 @@ use std::{
 
 use foldhash::HashMap;
 use nilvara_types::PublicKey;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rangemap::{RangeMap, RangeSet};
 
 use super::format::{PackEntry, get_epoch_directory};
@@ -41,6 +41,8 @@ pub struct Catalog {
     has_packs: bool,
     /// Whether the disk has `generations`.
     has_stored_generations: AtomicBool,
+    /// Each insertion rewrites the file of its epoch.
+    insertion_lock: Mutex<()>,
 }
 
 /// A catalog without packs has these two copies instead of [`SERVED_FILE`], because all its extracts are useless without them.
@@ -87,6 +89,7 @@ impl Catalog {
             served_generation,
             has_packs: true,
             has_stored_generations: false.into(),
+            insertion_lock: Mutex::default(),
         }
     }
 
@@ -157,8 +160,9 @@ impl Catalog {
             .collect()
     }
 
-    /// Adds or replaces an entry durably. Only one thread may call this.
+    /// Adds or replaces an entry durably.
     pub fn insert_pack(&self, entry: PackEntry, epoch_length: u64) -> Result<()> {
+        let _guard = self.insertion_lock.lock();
         if !self.has_stored_generations.load(Ordering::SeqCst) || !self.directory.exists() {
             create_directory(&self.directory)?;
             self.write_generations()?;

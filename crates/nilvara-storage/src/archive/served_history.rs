@@ -13,7 +13,7 @@ use std::{
 };
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, TryRecvError};
-use nilvara_types::{Hash, PublicKey, encode};
+use nilvara_types::{BlockRisk, ExecutedBlock, Hash, PublicKey, encode};
 use rangemap::RangeSet;
 
 use super::{
@@ -254,23 +254,39 @@ impl Extractor {
             && self.failure_time.get_or_insert_with(Instant::now).elapsed() >= REPAIR_TIMEOUT
     }
 
-    /// Returns the heights of the new extract, which are only the first of `heights` unless `needs_all_heights`.
     fn write_extract(&mut self, heights: Range<u64>, needs_all_heights: bool) -> Result<Range<u64>> {
-        let accounts = self.reader.get_served_accounts();
+        let Self { reader, history, close_signal, failure_time, .. } = self;
+        let read_block = |height| {
+            let create_error =
+                |cause| StorageError::Archive(format!("cannot read the block at height {height}: {cause}"));
+            if close_signal.try_recv() == Err(TryRecvError::Disconnected) {
+                return Err(create_error("the store is closing"));
+            }
+            reader.read_executed_block(height)?.into_option().ok_or(create_error("it is gone"))
+        };
+        let heights = reader.write_extract(history, heights, needs_all_heights, read_block)?;
+        *failure_time = None;
+        Ok(heights)
+    }
+}
+
+impl StoreReader {
+    /// Returns the heights of the new extract, which are only the first of `heights` unless `needs_all_heights`.
+    pub(super) fn write_extract(
+        &self,
+        history: &Archive,
+        heights: Range<u64>,
+        needs_all_heights: bool,
+        mut read_block: impl FnMut(u64) -> Result<(ExecutedBlock, BlockRisk)>,
+    ) -> Result<Range<u64>> {
+        let accounts = self.get_served_accounts();
         let (mut writer, mut votes, mut byte_count) = (None, Vec::new(), 0);
         let (mut parent_hash, mut last_block) = (Hash::ZERO, (0, Hash::ZERO));
         for height in heights.clone() {
-            let create_error =
-                |cause| StorageError::Archive(format!("cannot read the block at height {height}: {cause}"));
-            if self.close_signal.try_recv() == Err(TryRecvError::Disconnected) {
-                return Err(create_error("the store is closing"));
-            }
-            let result = self.reader.read_executed_block(height);
-            let (executed, risk) =
-                match result.and_then(|lookup| lookup.into_option().ok_or(create_error("it is gone"))) {
-                    Err(_) if writer.is_some() && !needs_all_heights => break,
-                    result => result?,
-                };
+            let (executed, risk) = match read_block(height) {
+                Err(_) if writer.is_some() && !needs_all_heights => break,
+                result => result?,
+            };
             let block = &executed.block;
             let writer = writer.get_or_insert_with(|| {
                 parent_hash = block.parent();
@@ -285,13 +301,12 @@ impl Extractor {
                 break;
             }
         }
-        self.failure_time = None;
         let writer = writer.expect("heights is not empty");
         let (has_plain_transactions, has_late_batches) = (writer.has_plain_transactions, writer.has_late_batches);
         let EncodedPack { objects, contents } = writer.encode_pack(&[(VOTES_ATTACHMENT.into(), encode(&votes))]);
-        let Archive { bucket, catalog, .. } = &*self.history;
+        let Archive { bucket, catalog, .. } = history;
         let entry = PackEntry {
-            epoch: (heights.start - 1) / self.reader.epoch_length,
+            epoch: (heights.start - 1) / self.epoch_length,
             first_height: heights.start,
             last_height: last_block.0,
             parent_hash,
@@ -307,7 +322,7 @@ impl Extractor {
             bucket.write_object(name, content).map_err(|error| create_bucket_error(bucket, name, error))?;
         }
         let replaced_entry = catalog.find_pack(heights.start);
-        catalog.insert_pack(entry, self.reader.epoch_length)?;
+        catalog.insert_pack(entry, self.epoch_length)?;
         let replaced_names = replaced_entry.iter().flat_map(|entry| entry.list_names(&entry.objects));
         replaced_names.filter(|name| !names.contains(name)).for_each(|name| drop(bucket.remove_object(&name)));
         tracing::info!(?heights, "copied the history of served accounts");

@@ -18,7 +18,10 @@ use rustix::{
     thread::set_thread_uid,
 };
 
-use crate::{common::*, fetched::fetch_missing_range};
+use crate::{
+    common::*,
+    fetched::{create_batch, fetch_missing_range},
+};
 
 const HEIGHT: u64 = 100;
 /// `create_block` pays this account at every seventh height.
@@ -402,15 +405,40 @@ fn pruning_for_space_archives_the_blocks_around_one_that_no_peer_repairs() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_pruning_store_fetches_the_history_of_served_accounts_that_a_snapshot_has_skipped() {
-    let fixture = create_pruning_fixture(&[RECIPIENT]);
+    // The first case is a new disk.
+    for last_height in [0, 13, 20] {
+        let fixture = create_pruning_fixture(&[RECIPIENT]);
+        let (mut store, _) = fixture.open_store().unwrap();
+        if last_height > 0 {
+            finalize_heights(&fixture, &mut store, 1..=last_height);
+        }
+        fixture.install_snapshot(&mut store, 60, 3).unwrap();
+        finalize_heights(&fixture, &mut store, 61..=HEIGHT);
+        // Pruning does not wait for the gap.
+        prune_until(&mut store, |reader| reader.get_first_contiguous_height() > HEIGHT - 5);
+        drop(store);
+        let (store, _) = fixture.open_store().unwrap();
+        let reader = store.create_reader();
+        let fetched = Vec::from_iter(std::iter::from_fn(|| fetch_missing_range(&fixture, &reader)).take(5).flatten());
+        assert_eq!((fetched.len() as u64, fetched[0]), (60 - last_height, 41));
+        assert_eq!(list_account_ranges(&reader, RECIPIENT), [1..=u64::MAX]);
+        assert!(is_served_locally(&fixture, &reader, RECIPIENT, &list_recipient_heights(HEIGHT)));
+        assert!(fixture.list_files("archive", "log").is_empty());
+    }
+}
+
+#[test]
+fn skipped_blocks_of_another_branch_do_not_enter_the_history_of_served_accounts() {
+    let (fixture, fork) = (create_pruning_fixture(&[RECIPIENT]), create_fixture(HEIGHT, Some(50)));
     let (mut store, _) = fixture.open_store().unwrap();
-    finalize_heights(&fixture, &mut store, 1..=20);
     fixture.install_snapshot(&mut store, 60, 3).unwrap();
     finalize_heights(&fixture, &mut store, 61..=HEIGHT);
-    prune_for_a_second(&mut store);
-    assert!(store.create_reader().take_missing_heights().is_some(), "known issue: the gap is below retained_heights");
+    let reader = store.create_reader();
+    let mut writer = FetchedWriter::new(reader.clone(), reader.take_missing_heights().unwrap()).unwrap();
+    (41..60).for_each(|height| assert!(!writer.stage_blocks(&create_batch(&fork, height)).unwrap()));
+    assert!(writer.append_batch(create_batch(&fork, 60)).is_err());
+    assert_eq!(reader.take_missing_heights(), Some(41..=60));
 }
 
 fn has_lost_history(reader: &StoreReader) -> bool {
@@ -485,6 +513,34 @@ fn a_new_disk_has_lost_history_until_it_has_every_block_of_the_old_one() {
         fetch_missing_range(&new, &reader);
     }
     assert_eq!((reader.get_first_intact_height(), has_lost_history(&reader)), (41, false));
+}
+
+#[test]
+fn a_signer_with_a_new_key_state_has_lost_history_until_it_has_every_block_or_accepts_the_loss() {
+    for (key, accepts_loss) in
+        [(create_key().public_key(), false), (create_key().public_key(), true), (create_account(9), false)]
+    {
+        let (fixture, key_state) = (create_fixture(HEIGHT, None), tempfile::tempdir().unwrap());
+        let open_store = || {
+            let (directories, options) = ([key_state.path().into()], fixture.options.clone());
+            Store::open_with_key_state(&directories, fixture.path(), &fixture.genesis, &key, options).unwrap().0
+        };
+        drop(open_store());
+        let mut store = open_store();
+        fixture.install_snapshot(&mut store, 40, 2).unwrap();
+        prune_for_a_second(&mut store);
+        if key == create_key().public_key() {
+            assert!(has_lost_history(&store.create_reader()));
+            drop(store);
+            let directory = get_key_state_path(key_state.path(), &key, fixture.genesis.compute_network_id());
+            accepts_loss.then(|| fs::remove_file(directory.join(EXPECTED_HEIGHTS_FILE)).unwrap());
+            store = open_store();
+            prune_for_a_second(&mut store);
+            assert_eq!(has_lost_history(&store.create_reader()), !accepts_loss);
+            while !accepts_loss && fetch_missing_range(&fixture, &store.create_reader()).is_some() {}
+        }
+        wait_until(|| !has_lost_history(&store.create_reader()));
+    }
 }
 
 #[test]

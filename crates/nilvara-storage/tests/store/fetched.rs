@@ -7,7 +7,7 @@ use nilvara_types::CommittedBatch;
 
 use crate::common::*;
 
-fn create_batch(fixture: &Fixture, height: u64) -> CommittedBatch {
+pub fn create_batch(fixture: &Fixture, height: u64) -> CommittedBatch {
     let blocks = vec![(fixture.get_block(height).clone(), create_risk(height))];
     CommittedBatch { blocks, proof: fixture.create_proof(height), next_table: None }
 }
