@@ -1,11 +1,10 @@
-# Overlapping camt.053 statements book a miner's rewards twice
+# Overlapping camt.053 statements booked a miner's rewards twice
 
-Open.
+Fixed for statements by date. Open for those that heights cut within a day.
 
 - **Found by** an independent, model-run test of a broker's files: the entries `1-20-R` and `1-40-R` overlap.
-- **Cause.** The history has no event for a reward, so a statement books the remainder of its balance as one entry.
-- **What a fix needs.** Statements can end at any height. If their entries are equal in every statement and add up to the balance, each height with a reward needs its own entry.
-- **Options,** none built:
-  - An entry per height needs a new API that lists rewards, and a read of every block. By computation that is about 26,000 entries a day for one of 800 miners, and 170,000 for one of four.
-  - Booking at the end of fixed spans makes the booked balance differ from the ledger's. The first such statement would not open with the closing balance of an earlier release's last one.
-- **Test.** `overlapping_statements_book_vote_rewards_once`, expected to fail.
+- **Cause.** The history has no event for a reward, so a statement booked the remainder of its balance as one entry.
+- **Fix.** Each day has its own entry, with the reference that its daily statement has always had. A statement by date leaves an unfinished day's rewards out of its entries and its closing balance.
+- **Cost.** A miner's statement of several days reads its history twice. Its intraday NIL balance is below the ledger's.
+- **Why the rest stays.** A statement can start and end at any height. If entries are equal in every statement and add up to the ledger's balances, each height with a reward needs its own: by computation 26,000 a day for one of 800 miners, and 170,000 for one of four. Deferring there too would break the chain of statements that continue at the next height.
+- **Tests.** `overlapping_statements_by_date_book_vote_rewards_once`. `overlapping_statements_book_vote_rewards_once` is expected to fail.

@@ -23,6 +23,7 @@ mod statement;
 mod statement_camt;
 mod statement_csv;
 mod statement_entry;
+mod statement_rewards;
 mod truncation;
 mod value_dates;
 

@@ -23,6 +23,7 @@ use crate::{
     pain_file::open_document,
     statement::{EntryWriter, StatementSummary, create_spool, read_spool},
     statement_entry::{Entry, EntryKind},
+    statement_rewards::{DailyRewards, read_daily_rewards},
 };
 
 const MAX_END_TO_END_ID_LENGTH: usize = 35;
@@ -36,6 +37,7 @@ pub struct CamtStatement {
     sections: BTreeMap<Asset, Option<Section>>,
     /// The dates of the opening and the closing balance.
     period: Option<(Date, Date)>,
+    rewards: Vec<DailyRewards>,
 }
 
 /// The entries of one asset.
@@ -58,7 +60,15 @@ impl CamtStatement {
     pub const PREFIX: &str = camt053::PREFIX;
 
     pub fn new(version: Version, time_zone: TimeZone, names: IsoNames) -> Self {
-        Self { version, time_zone, names, end_to_end_ids: HashMap::default(), sections: BTreeMap::new(), period: None }
+        Self {
+            version,
+            time_zone,
+            names,
+            end_to_end_ids: HashMap::default(),
+            sections: BTreeMap::new(),
+            period: None,
+            rewards: Vec::new(),
+        }
     }
 
     /// Reads the end-to-end ids of a pain.001. The ledger has only their hashes.
@@ -167,8 +177,18 @@ impl Statement<CamtStatement> {
         };
         let opening_date = read_date(from_date, *heights.start().min(heights.end())).await?;
         let closing_date = read_date(to_date.filter(|_| self.summary.is_closed), *heights.end()).await?;
+        self.writer.rewards = read_daily_rewards(client, &self.summary, opening_date, &writer.time_zone).await?;
         self.writer.period = Some((opening_date, closing_date.max(opening_date)));
         Ok(())
+    }
+
+    /// Leaves the vote rewards of an unfinished last day to the statements that have all of it. The closing balance then lacks
+    /// them. Follows [`Self::read_period`].
+    pub fn defer_unfinished_rewards(&mut self) {
+        if let Some(day) = self.writer.rewards.pop_if(|day| !day.ends_day) {
+            self.summary.vote_rewards -= day.amount;
+            self.summary.closing_balances.entry(Asset::NATIVE).and_modify(|balance| *balance -= day.amount);
+        }
     }
 
     /// Returns the names of the assets that the document omits, because they have no currency code.
@@ -194,12 +214,18 @@ impl EntryWriter for CamtStatement {
         let StatementSummary { genesis, heights, opening_balances, closing_balances, .. } = summary;
         let (opening_date, closing_date) = self.period.context("the statement's period is not read")?;
         let range = format!("{}-{}", heights.start(), heights.end());
-        if summary.vote_rewards > 0 {
-            let entry = Entry {
-                balance: closing_balances[&Asset::NATIVE],
-                ..Entry::new(EntryKind::VoteRewards, summary.vote_rewards)
-            };
-            self.write_entry(genesis, &format!("{range}-R"), closing_date, None, &entry)?;
+        let mut later_amount = summary.vote_rewards;
+        for DailyRewards { date, heights, amount, .. } in std::mem::take(&mut self.rewards) {
+            later_amount -= amount;
+            let balance = closing_balances[&Asset::NATIVE] - later_amount;
+            let (id, date) = (format!("{}-{}-R", heights.start(), heights.end()), date.min(closing_date));
+            self.write_entry(
+                genesis,
+                &id,
+                date,
+                None,
+                &Entry { balance, ..Entry::new(EntryKind::VoteRewards, amount) },
+            )?;
         }
         closing_balances.keys().for_each(|asset| self.open_section(genesis, asset));
         ensure!(

@@ -1,5 +1,7 @@
 //! Payments from pain.001, their status reports, and statements in camt.053.
 
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
+
 use jiff::tz::TimeZone;
 use nilvara_backoffice::{CamtStatement, CamtVersion, IsoNames, Statement};
 use nilvara_types::{Asset, IssuedCurrency};
@@ -237,26 +239,53 @@ async fn row_that_has_expired_in_the_queue_is_reported_as_rejected() {
     }
 }
 
+/// Returns the miner's entries by `AcctSvcrRef`, and the change of its booked balance, both in thousandths.
+async fn read_rewards(node: &TestNode, heights: RangeInclusive<u64>, is_by_date: bool) -> (BTreeMap<String, u64>, u64) {
+    let (client, writer) =
+        (create_client(&[node]), CamtStatement::new(CamtVersion::V02, TimeZone::UTC, IsoNames::default()));
+    let mut statement = Statement::read(&client, node.genesis().founders[0].key, heights, writer).await.unwrap();
+    statement.read_period(&client, None, None).await.unwrap();
+    if is_by_date {
+        statement.defer_unfinished_rewards();
+    }
+    let mut bytes = Vec::new();
+    statement.write_document(&mut bytes).unwrap();
+    let text = str::from_utf8(&bytes).unwrap();
+    let read_amount = |text| (list_texts(text, "Amt Ccy=\"NIL\"")[0].parse::<f64>().unwrap() * 1e3).round() as u64;
+    let read_entry = |entry| (list_texts(entry, "AcctSvcrRef")[0].to_owned(), read_amount(entry));
+    let balances = list_texts(text, "Bal");
+    (
+        list_texts(text, "Ntry").into_iter().map(read_entry).collect(),
+        read_amount(balances[1]) - read_amount(balances[0]),
+    )
+}
+
+#[tokio::test]
+async fn overlapping_statements_by_date_book_vote_rewards_once() {
+    let node = start_node();
+    // The days end at the heights 3 and 5, and one between them has no block.
+    for (height, day_count) in [(3, 2), (5, 1), (7, 0)] {
+        while node.finalize_mempool().block.height() < height {}
+        node.advance_ledger_time(Duration::from_secs(day_count * 86_400));
+    }
+    let mut entries = BTreeMap::new();
+    for (heights, expected_change) in [(1..=2, 0), (1..=3, 3), (4..=4, 0), (4..=5, 2), (1..=7, 5)] {
+        let (own_entries, change) = read_rewards(&node, heights, true).await;
+        assert_eq!((own_entries.values().sum(), change), (expected_change, expected_change));
+        entries.extend(own_entries);
+    }
+    assert_eq!(entries, BTreeMap::from([("1-3-R".into(), 3), ("4-5-R".into(), 2)]));
+    let (entries, change) = read_rewards(&node, 2..=7, false).await;
+    assert_eq!((Vec::from_iter(entries.into_keys()).join(" "), change), ("2-3-R 4-5-R 6-7-R".into(), 6));
+}
+
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn overlapping_statements_book_vote_rewards_once() {
     let node = start_node();
     node.finalize_mempool();
-    let (client, mut amounts) = (create_client(&[&node]), std::collections::BTreeMap::new());
-    let mut total = 0.0;
-    for to_height in [1, 2] {
-        let writer = CamtStatement::new(CamtVersion::V02, TimeZone::UTC, IsoNames::default());
-        let mut statement =
-            Statement::read(&client, node.genesis().founders[0].key, 1..=to_height, writer).await.unwrap();
-        statement.read_period(&client, None, None).await.unwrap();
-        let mut bytes = Vec::new();
-        statement.write_document(&mut bytes).unwrap();
-        total = 0.0;
-        for entry in list_texts(str::from_utf8(&bytes).unwrap(), "Ntry") {
-            let amount: f64 = list_texts(entry, "Amt Ccy=\"NIL\"")[0].parse().unwrap();
-            amounts.insert(list_texts(entry, "AcctSvcrRef")[0].to_owned(), amount);
-            total += amount;
-        }
-    }
-    assert!((amounts.values().sum::<f64>() - total).abs() < 1e-9, "known issue: {amounts:?} for rewards of {total}");
+    let ((mut entries, _), (later_entries, total)) =
+        (read_rewards(&node, 1..=1, false).await, read_rewards(&node, 1..=2, false).await);
+    entries.extend(later_entries);
+    assert!(entries.values().sum::<u64>() == total, "known issue: {entries:?} for rewards of {total}");
 }
