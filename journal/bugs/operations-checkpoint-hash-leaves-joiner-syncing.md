@@ -1,5 +1,6 @@
-# The manual did not say which of two hashes a joiner needs
+# The hash labelled "Checkpoint hash" was not the one for `consensus.checkpoint`
 
-- **Found by** an independent, model-run test of the operator's tools. A joiner with the value labelled "Checkpoint hash" stayed `syncing`.
-- **Cause.** `receipt checkpoint` prints two hashes, and "Joining" asked for "the hash that this prints".
-- **Fix.** The manual names the boundary hash, as the node's log already did. The program is unchanged, so there is no test.
+- **Found by** an independent, model-run test of the operator's tools. A joiner with that value stayed `syncing`.
+- **Cause.** `receipt checkpoint` prints two hashes, and the label of the wrong one had the setting's name.
+- **Fix.** The boundary hash's label names the setting, and the other is a "Fingerprint". The JSON output is unchanged.
+- **Test.** `check_receipt` in the command line's `broker.rs`.

@@ -99,8 +99,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             let (checkpoint, hash) = (anchor.checkpoint(), anchor.checkpoint().compute_hash());
             let text = format_fields(&[
                 ("Epoch", checkpoint.epoch.to_string()),
-                ("Boundary hash", checkpoint.boundary.to_string()),
-                ("Checkpoint hash", hash.to_string()),
+                ("Boundary hash (consensus.checkpoint)", checkpoint.boundary.to_string()),
+                ("Fingerprint", hash.to_string()),
             ]);
             let result =
                 json!({ "epoch": checkpoint.epoch, "boundary_hash": checkpoint.boundary, "checkpoint_hash": hash });

@@ -234,7 +234,12 @@ async fn check_timeout_and_resumption(fixture: &Fixture<'_>, devnet: &Devnet) ->
 async fn check_receipt(fixture: &Fixture<'_>, id: &str) {
     let summary = fixture.run_command(&format!("receipt get {id} --output receipt.json")).await.parse_json(0);
     assert_eq!(summary["transfers"][0]["amount"], json!("500"));
-    fixture.run_command("receipt checkpoint --epoch 1 --output checkpoint.json").await.parse_json(0);
+    let checkpoint = fixture.run_command("receipt checkpoint --epoch 1 --output checkpoint.json").await.parse_json(0);
+    // Only the hash that a joiner needs has its setting's name.
+    let output =
+        run_command(fixture.directory, "receipt checkpoint --epoch 1 --output copy.json --devnet devnet").await;
+    let lines = Vec::from_iter(output.stdout.lines().filter(|line| line.to_lowercase().contains("checkpoint")));
+    assert!(matches!(lines[..], [line] if line.ends_with(checkpoint["boundary_hash"].as_str().unwrap())), "{lines:?}");
     let text = fs::read_to_string(fixture.directory.join("receipt.json")).unwrap();
     fs::write(fixture.directory.join("altered.json"), text.replace("\"500\"", "\"900\"")).unwrap();
     for anchor in ["--genesis devnet/genesis.json", "--checkpoint checkpoint.json"] {
