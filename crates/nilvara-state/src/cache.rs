@@ -1,13 +1,13 @@
 //! The final records, for any thread: a bounded cache in front of a [`Store`].
 //!
 //! Batches have ascending serial numbers. A changed record stays in the cache until its batch is written, so the store is
-//! current for every key that the cache lacks. A small state is loaded whole, and then no read reaches the store.
+//! current for every key that the cache lacks. A state that fits is loaded whole, and then no read reaches the store.
 
 use std::{
     collections::VecDeque,
     ops::RangeInclusive,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, AtomicU32, Ordering::SeqCst},
     },
 };
@@ -100,8 +100,10 @@ pub struct RecordCache {
     pub(crate) store: Arc<dyn Store>,
     shards: Box<[AlignedShard]>,
     pub(crate) max_bytes: usize,
-    /// Whether the cache has every present record. It is cleared under the lock of the first shard that evicts.
-    is_complete: AtomicBool,
+    /// Whether [`Self::load_all_records`] has covered all positions.
+    is_loaded: AtomicBool,
+    /// A shard sets it under its lock before it evicts. Until then, the cache has every record that has ever changed.
+    has_evicted: AtomicBool,
     /// The store has the batches up to this one, and `unwritten` those after it.
     written_serial: AtomicU32,
     unwritten: RwLock<UnwrittenBatches>,
@@ -114,27 +116,49 @@ impl RecordCache {
             store,
             shards,
             max_bytes,
-            is_complete: false.into(),
+            is_loaded: false.into(),
+            has_evicted: false.into(),
             written_serial: 0.into(),
             unwritten: RwLock::default(),
         }
     }
 
-    /// Caches the records of `nodes`, which cover all positions. Damage is left to the read that needs the record.
-    pub(crate) fn load_all_records(&self, nodes: impl Iterator<Item = Node>) {
-        self.is_complete.store(true, SeqCst);
-        for node in nodes {
-            let Ok(records) = self.store.scan_records(node.get_positions()) else {
-                return self.is_complete.store(false, SeqCst);
-            };
-            for records in records.chunks(PREFETCH_COUNT) {
-                let hashes = Vec::from_iter(records.iter().map(|(_, record)| hash_key(record.key_bytes())));
-                self.prefetch_entries(&hashes);
-                for (hash, (_, record)) in hashes.into_iter().zip(records) {
-                    self.insert_entry(&mut self.get_shard(hash).lock(), hash, record.to_view(), 0);
+    /// Caches the records of `nodes`, which cover all positions, while others may use the cache. Stops once it is full or dropped.
+    /// Damage is left to the read that needs the record.
+    pub(crate) fn load_all_records(cache: &Weak<Self>, nodes: impl IntoIterator<Item = Node>) {
+        let load_node = |node: Node| {
+            let cache = cache.upgrade()?;
+            cache.insert_stored_records(&cache.store.scan_records(node.get_positions()).ok()?).then_some(())
+        };
+        if nodes.into_iter().try_for_each(load_node).is_some()
+            && let Some(cache) = cache.upgrade()
+        {
+            cache.is_loaded.store(true, SeqCst);
+        }
+    }
+
+    /// The store has had `records` at any earlier time. Returns `false` after an eviction, because they may then be outdated.
+    fn insert_stored_records(&self, records: &[PositionedRecord]) -> bool {
+        for records in records.chunks(PREFETCH_COUNT) {
+            let hashes = Vec::from_iter(records.iter().map(|(_, record)| hash_key(record.key_bytes())));
+            self.prefetch_entries(&hashes);
+            for (hash, (_, record)) in hashes.into_iter().zip(records) {
+                let mut shard = self.get_shard(hash).lock();
+                if self.has_evicted.load(SeqCst) {
+                    return false;
+                }
+                if shard.find_entry(hash, record.key_bytes()).is_none() {
+                    self.insert_entry(&mut shard, hash, record.to_view(), 0);
                 }
             }
         }
+        true
+    }
+
+    /// Returns whether the cache has every present record. That holds for a shard only under its lock.
+    #[inline]
+    fn is_complete(&self) -> bool {
+        self.is_loaded.load(SeqCst) && !self.has_evicted.load(SeqCst)
     }
 
     #[inline]
@@ -171,7 +195,7 @@ impl RecordCache {
 
     /// Caches the records with the keys that `list_keys` returns, unless no read of them could be slow.
     pub fn prefetch_records(&self, list_keys: impl FnOnce() -> Vec<Key>) {
-        if !self.is_complete.load(SeqCst) && self.store.has_slow_reads() {
+        if !self.is_complete() && self.store.has_slow_reads() {
             self.read_records(&list_keys());
         }
     }
@@ -283,22 +307,60 @@ impl RecordCache {
     /// Returns `None` if only the store knows the record.
     #[inline]
     fn find_cached(&self, hash: u64, key: &Key) -> Option<Record> {
-        let cached = self
-            .get_shard(hash)
-            .lock()
-            .find_entry(hash, key.as_bytes())
-            .map(|entry| entry.record.to_view().to_record());
-        cached.or_else(|| self.is_complete.load(SeqCst).then(|| Record::new(key, &[])))
+        let mut shard = self.get_shard(hash).lock();
+        match shard.find_entry(hash, key.as_bytes()) {
+            Some(entry) => Some(entry.record.to_view().to_record()),
+            None => self.is_complete().then(|| Record::new(key, &[])),
+        }
     }
 
     fn insert_entry(&self, shard: &mut Shard, hash: u64, record: RecordView, batch_serial: u32) {
         if shard.memory_bytes > shard.next_eviction_bytes.max(self.max_bytes / SHARD_COUNT) {
-            self.is_complete.store(false, SeqCst);
+            self.has_evicted.store(true, SeqCst);
             shard.evict_entries(self.written_serial.load(SeqCst));
         }
         shard.memory_bytes += record.estimate_memory();
         shard.insertion_count = shard.insertion_count.wrapping_add(1);
         let entry = Entry { record: Record(record.0.into()), batch_serial, last_use: shard.insertion_count };
         shard.entries.insert_value(hash as u32, entry);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Backend, Change, MemoryBackend};
+
+    const KEY_COUNT: u32 = 5_000;
+
+    fn create_record(index: u32, value: &[u8]) -> Record {
+        Record::new(&Key::new(1, &index.to_le_bytes(), 0), value)
+    }
+
+    fn write_values(cache: &RecordCache, indexes: impl Iterator<Item = u32>, old: &[u8], new: &[u8]) {
+        let changes = indexes.map(|index| Change { old: create_record(index, old), new: create_record(index, new) });
+        cache.write_records(&ChangeList::new(changes.collect()));
+        cache.queue_batch(Vec::new());
+        cache.release_written_batches();
+    }
+
+    /// The loader has scanned the store before a block changes or removes most records. A small cache evicts some of them.
+    #[test]
+    fn loading_the_whole_state_never_restores_an_outdated_record() {
+        for (max_bytes, is_complete) in [(1 << 30, true), (1 << 10, false)] {
+            let store = MemoryBackend::default().create_store().unwrap();
+            write_values(&RecordCache::new(store.clone(), 1 << 30), 0..KEY_COUNT, &[], &[1]);
+            let (cache, scanned) =
+                (Arc::new(RecordCache::new(store.clone(), max_bytes)), store.scan_records(0..=Position::MAX));
+            write_values(&cache, (0..KEY_COUNT).step_by(3), &[1], &[]);
+            write_values(&cache, (2..KEY_COUNT).step_by(3), &[1], &[2]);
+            assert_eq!(cache.insert_stored_records(&scanned.unwrap()), is_complete);
+            RecordCache::load_all_records(&Arc::downgrade(&cache), [Node::ROOT]);
+            assert_eq!(cache.is_complete(), is_complete);
+            for index in 0..KEY_COUNT {
+                let expected = create_record(index, [&[][..], &[1], &[2]][index as usize % 3]);
+                assert_eq!(cache.read_record(&Key::new(1, &index.to_le_bytes(), 0)), expected);
+            }
+        }
     }
 }

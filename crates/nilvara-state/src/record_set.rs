@@ -9,8 +9,10 @@ use crate::{
 
 /// A batch is queued once it has this fraction of the cache's memory. The writer waits while twice as much is queued.
 const BATCH_DIVISOR: usize = 4;
-/// A state is loaded whole if its chunks have at most this fraction of the cache's memory. It then takes under half.
-const PRELOAD_DIVISOR: u64 = 6;
+/// A state is loaded whole if its chunks have at most this fraction of the cache's memory. An account takes twice its length there.
+const PRELOAD_DIVISOR: u64 = 2;
+/// Above this fraction, the start does not wait for that.
+const BLOCKING_PRELOAD_DIVISOR: u64 = 6;
 
 pub struct RecordSet {
     cache: Arc<RecordCache>,
@@ -20,11 +22,16 @@ pub struct RecordSet {
 
 impl RecordSet {
     pub(crate) fn new(store: Arc<dyn Store>, commitment: Commitment, cache_bytes: usize) -> Self {
-        let cache = RecordCache::new(store, cache_bytes);
-        if commitment.count_bytes() <= cache_bytes as u64 / PRELOAD_DIVISOR {
-            cache.load_all_records(commitment.0.iter().map(|leaf| leaf.node));
+        let (cache, state_bytes) = (Arc::new(RecordCache::new(store, cache_bytes)), commitment.count_bytes());
+        let (weak_cache, nodes) = (Arc::downgrade(&cache), Vec::from_iter(commitment.0.iter().map(|leaf| leaf.node)));
+        let load_records = move || RecordCache::load_all_records(&weak_cache, nodes);
+        if state_bytes <= cache_bytes as u64 / BLOCKING_PRELOAD_DIVISOR {
+            load_records();
+        } else if state_bytes <= cache_bytes as u64 / PRELOAD_DIVISOR {
+            // Without the thread, each record is loaded by its first read.
+            std::thread::Builder::new().name("state-loader".into()).spawn(load_records).ok();
         }
-        Self { cache: cache.into(), hasher: Hasher::new(commitment), write_result: Ok(()) }
+        Self { cache, hasher: Hasher::new(commitment), write_result: Ok(()) }
     }
 
     pub fn cache(&self) -> &Arc<RecordCache> {
