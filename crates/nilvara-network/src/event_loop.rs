@@ -1,8 +1,8 @@
 //! The network thread, which connects the protocol to the transport and to the node.
 //!
 //! No packet wakes the thread, and only an urgent command does. It sleeps until the protocol's next poll and then
-//! handles all that has arrived, so the number of wake-ups does not grow with the traffic. Only during a large transfer
-//! or a handshake does it wait on the sockets instead.
+//! handles all that has arrived, so the number of wake-ups does not grow with the traffic. It sleeps for less while the
+//! socket's buffer could fill, and waits on the sockets only during a handshake.
 
 use std::{sync::Weak, thread, time::Duration};
 
@@ -20,8 +20,10 @@ use crate::{
     utilization::Utilization,
 };
 
-/// More sent and received bytes indicate a large transfer, which could fill the socket's buffer during a sleep.
+/// More sent and received bytes indicate a large transfer, during which polls are frequent.
 const LARGE_TRANSFER_RATE: Rate = Rate { token_interval: Duration::from_nanos(125), capacity: 128 << 10 };
+/// A shorter sleep would cost more than the read that it saves.
+const MIN_READ_INTERVAL: Duration = Duration::from_micros(250);
 const PEER_LIST_INTERVAL: Duration = Duration::from_secs(1);
 
 pub type Responder = oneshot::Sender<Result<Vec<u8>, RequestError>>;
@@ -60,11 +62,17 @@ pub struct EventLoop<F> {
     pub responders: HashMap<RequestId, (PeerId, Responder)>,
 }
 
+/// Returns the time in which `max_unread_bytes` arrive, if `received_bytes` have taken `previous_interval`.
+fn compute_read_interval(previous_interval: Duration, received_bytes: u64, max_unread_bytes: u64) -> Duration {
+    let factor = max_unread_bytes as f64 / received_bytes.max(1) as f64;
+    previous_interval.mul_f64(factor).clamp(MIN_READ_INTERVAL, POLL_INTERVAL)
+}
+
 impl<F: FnMut(Event) -> bool> EventLoop<F> {
     pub fn run(mut self) {
         let start_time = self.transport.start_time;
         let mut transfer_budget = TokenBucket::default();
-        let (mut peer_list_time, mut transfer_end_time) = (Duration::ZERO, Duration::ZERO);
+        let [mut peer_list_time, mut transfer_end_time, mut read_time] = [Duration::ZERO; 3];
         while let Some(status) = self.status.upgrade() {
             let now = start_time.elapsed();
             let previous = self.transport.get_statistics();
@@ -109,12 +117,18 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
             if !transfer_budget.take_tokens(now, &LARGE_TRANSFER_RATE, byte_count as usize) {
                 transfer_end_time = now + 2 * POLL_INTERVAL;
             }
-            let wake_time =
+            let read_interval = now - std::mem::replace(&mut read_time, now);
+            let mut wake_time =
                 self.protocol.get_poll_time().min(self.transport.get_pacing_time().unwrap_or(Duration::MAX));
+            if now < transfer_end_time {
+                let received_bytes = statistics.received_bytes - previous.received_bytes;
+                let max_unread_bytes = self.transport.sockets.max_unread_bytes;
+                wake_time = wake_time.min(now + compute_read_interval(read_interval, received_bytes, max_unread_bytes));
+            }
             let mut idle_time = wake_time.saturating_sub(wait_start);
             if self.transport.sockets.has_unread_datagrams {
                 idle_time = Duration::ZERO;
-            } else if now < transfer_end_time || self.transport.has_recent_handshake(now) {
+            } else if self.transport.has_recent_handshake(now) {
                 self.transport.sockets.wait_for_datagram(idle_time.min(POLL_INTERVAL));
             } else {
                 thread::park_timeout(idle_time);

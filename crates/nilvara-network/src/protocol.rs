@@ -494,6 +494,10 @@ impl Protocol {
         self.transactions.is_congested(&self.context)
     }
 
+    pub(crate) fn is_bandwidth_limited(&self) -> bool {
+        self.context.is_bandwidth_limited() || self.context.is_self_slow()
+    }
+
     pub fn set_overloaded(&mut self, is_overloaded: bool) {
         self.context.is_overloaded = is_overloaded;
     }

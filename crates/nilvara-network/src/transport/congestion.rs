@@ -13,6 +13,7 @@ use quinn_proto::{
     congestion::{Controller, ControllerFactory},
 };
 
+use super::socket::MAX_WRITE_BYTES;
 use crate::{base_delay::BaseDelay, context::compute_path_factor};
 
 /// An uncongested connection always returns to this window, so a block needs no slow start. QUIC spreads a window over
@@ -35,6 +36,12 @@ const CONGESTION_AVOIDANCE_TIME: Duration = Duration::from_secs(5);
 /// Fewer lost bytes in a round are no evidence of a high loss rate.
 const MIN_SIGNIFICANT_LOSS_BYTES: u64 = 6000;
 
+/// An uncongested link may send this much at once, if it has not used its rate before. QUIC's pacer saves the rate of only 2 ms,
+/// so it would take a wake-up for every ten packets, and limit a thread that is late to ten packets per iteration.
+const MAX_UNPACED_BYTES: f64 = 64e3;
+/// QUIC paces no window above 32 bits.
+const UNPACED_WINDOW_BYTES: u64 = 1 << 32;
+
 pub struct DelayControllerFactory;
 
 impl ControllerFactory for DelayControllerFactory {
@@ -47,6 +54,10 @@ impl ControllerFactory for DelayControllerFactory {
             round: Round::default(),
             sample: None,
             slow_start_time: now,
+            in_flight_bytes: 0,
+            round_trip: Duration::MAX,
+            unpaced_bytes: 0.0,
+            send_time: now,
         })
     }
 }
@@ -78,6 +89,13 @@ struct DelayController {
     /// The start time and the lowest round trip of the current sample.
     sample: Option<(Instant, Duration)>,
     slow_start_time: Instant,
+    /// An upper bound.
+    in_flight_bytes: u64,
+    /// Smoothed.
+    round_trip: Duration,
+    /// A token bucket that fills at the pacer's rate, as of `send_time`.
+    unpaced_bytes: f64,
+    send_time: Instant,
 }
 
 impl DelayController {
@@ -128,8 +146,21 @@ impl DelayController {
 }
 
 impl Controller for DelayController {
-    fn on_ack(&mut self, now: Instant, send_time: Instant, byte_count: u64, _app_limited: bool, _: &RttEstimator) {
+    fn on_sent(&mut self, now: Instant, byte_count: u64, _last_packet_number: u64) {
+        let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.send_time, now));
+        let new_bytes = self.window_bytes as f64 * elapsed.div_duration_f64(self.round_trip);
+        let saved_bytes = (self.unpaced_bytes + new_bytes).min(MAX_UNPACED_BYTES);
+        self.unpaced_bytes = (saved_bytes - byte_count as f64).max(-MAX_UNPACED_BYTES);
+        self.in_flight_bytes += byte_count;
+    }
+
+    fn on_ack(&mut self, now: Instant, send_time: Instant, byte_count: u64, _app_limited: bool, rtt: &RttEstimator) {
+        self.round_trip = rtt.get().max(Duration::from_micros(1));
         self.record_acknowledgement(now, send_time, byte_count);
+    }
+
+    fn on_end_acks(&mut self, _now: Instant, in_flight_bytes: u64, _app_limited: bool, _largest_number: Option<u64>) {
+        self.in_flight_bytes = in_flight_bytes;
     }
 
     fn on_congestion_event(&mut self, _now: Instant, _send_time: Instant, is_persistent: bool, lost_bytes: u64) {
@@ -141,8 +172,11 @@ impl Controller for DelayController {
 
     fn on_mtu_update(&mut self, _mtu: u16) {}
 
+    /// QUIC calls [`Self::on_sent`] after each write, so the window holds while it has space for one more.
     fn window(&self) -> u64 {
-        self.window_bytes
+        let has_space = self.in_flight_bytes + MAX_WRITE_BYTES <= self.window_bytes;
+        let is_unpaced = has_space && self.unpaced_bytes > 0.0 && self.send_time >= self.slow_start_time;
+        if is_unpaced { UNPACED_WINDOW_BYTES } else { self.window_bytes }
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {

@@ -8,11 +8,12 @@ use std::{
 
 use bytes::Bytes;
 use nilvara_types::PeerId;
-use quinn_proto::{AckFrequencyConfig, Dir, Event, StreamEvent, TransportConfig, VarInt};
+use quinn_proto::{AckFrequencyConfig, Dir, Event, PathStats, StreamEvent, TransportConfig, VarInt};
 
 use super::{
     congestion::DelayControllerFactory,
-    identity::get_remote_key,
+    identity::{get_remote_key, supports_parity},
+    parity::{LinkState, ParityEncoder},
     socket::Sockets,
     streams::{FrameReader, FrameWriter, MAX_HELLO_BYTES, MAX_INCOMPLETE_BYTES, ReadBuffers},
 };
@@ -29,7 +30,7 @@ pub const HELLO_WINDOW_BYTES: u32 = 16 << 10;
 pub fn create_transport_config(receive_window_bytes: u32) -> Arc<TransportConfig> {
     // Most acknowledgements then share a packet with the next flush.
     let mut ack_frequency = AckFrequencyConfig::default();
-    ack_frequency.ack_eliciting_threshold(VarInt::from_u32(7)).max_ack_delay(Some(Duration::from_millis(40)));
+    ack_frequency.ack_eliciting_threshold(VarInt::from_u32(31)).max_ack_delay(Some(Duration::from_millis(40)));
     let mut config = TransportConfig::default();
     config
         .congestion_controller_factory(Arc::new(DelayControllerFactory))
@@ -82,6 +83,8 @@ pub struct Connection {
     /// Whether a timer may have produced events.
     has_unread_events: bool,
     reader: FrameReader,
+    /// Present on a link whose peer decodes parity.
+    parity_encoder: Option<ParityEncoder>,
 }
 
 impl Connection {
@@ -102,6 +105,7 @@ impl Connection {
             timeout,
             has_unread_events,
             reader,
+            parity_encoder: None,
         }
     }
 
@@ -179,18 +183,28 @@ impl Connection {
         let (ip_address, is_outbound) = (self.quic.remote_address().ip().to_canonical(), self.dialed_address.is_some());
         protocol.handle_link(Link { peer: self.peer, node_key, ip_address, address, is_outbound });
         self.quic.set_receive_window(VarInt::from_u32(RECEIVE_WINDOW_BYTES));
+        self.parity_encoder = supports_parity(&self.quic).then(ParityEncoder::default);
         // The first frame can take as long as the handshake did.
         (self.phase, self.last_read_time) = (Phase::Linked, now + (now - self.creation_time));
         Ok(())
     }
 
     /// Runs QUIC's timers, and sends all that congestion control and pacing allow.
-    pub fn send_datagrams(&mut self, instant: Instant, sockets: &mut Sockets, buffer: &mut Vec<u8>) {
+    pub fn send_datagrams(&mut self, instant: Instant, sockets: &mut Sockets, buffer: &mut Vec<u8>, is_bandwidth_limited: bool) {
         self.has_unread_events |= self.has_expired_timer(instant);
         self.quic.handle_timeout(instant);
         let mut byte_count = 0;
-        while let Some(transmit) = self.quic.poll_transmit(instant, sockets.get_max_datagrams_per_write(), buffer) {
+        while let Some(mut transmit) = self.quic.poll_transmit(instant, sockets.get_max_datagrams_per_write(), buffer) {
             byte_count += transmit.size;
+            if let Some(encoder) = &mut self.parity_encoder
+                && transmit.destination == self.quic.remote_address()
+            {
+                let PathStats { rtt: round_trip, current_mtu, lost_packets: lost_packet_count, .. } = self.quic.stats().path;
+                let link = LinkState { round_trip, mtu_bytes: current_mtu.into(), lost_packet_count, is_bandwidth_limited };
+                let mut segment_bytes = transmit.segment_size.unwrap_or(transmit.size);
+                encoder.encode_write(instant, link, buffer, &mut segment_bytes);
+                (transmit.size, transmit.segment_size) = (buffer.len(), Some(segment_bytes));
+            }
             sockets.send_datagrams(Some(self.peer), &transmit, buffer);
         }
         let may_be_paced = byte_count >= MIN_PACED_BYTES || self.pacing_time.is_some_and(|time| time > instant);

@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use nilvara_types::NetworkId;
-use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn_proto::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
 use ring::{rand::SystemRandom, signature::Ed25519KeyPair};
 use rustls::{
     DigitallySignedStruct, DistinguishedName, Error, SignatureScheme,
@@ -25,6 +25,8 @@ use crate::{NodeKey, wire::frame::WIRE_VERSION};
 
 /// The length of the `SubjectPublicKeyInfo` of an Ed25519 key, which ends with the key.
 const KEY_INFO_BYTES: usize = 44;
+/// Ends the ALPN name of a link on which both ends decode [parity datagrams](super::parity).
+const PARITY_SUFFIX: &str = "/parity";
 
 /// The local end of every handshake.
 pub struct Identity {
@@ -35,10 +37,11 @@ pub struct Identity {
 
 impl Identity {
     pub fn generate(network_id: NetworkId) -> io::Result<Self> {
-        Self::build_configs(network_id).map_err(io::Error::other)
+        Self::build_configs(network_id, &[PARITY_SUFFIX, ""]).map_err(io::Error::other)
     }
 
-    fn build_configs(network_id: NetworkId) -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
+    /// The ALPN names end with `suffixes`, in the order of preference.
+    pub(super) fn build_configs(network_id: NetworkId, suffixes: &[&str]) -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
         #[expect(deprecated, reason = "links carry only public data, so they need no post-quantum key exchange")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let document = Ed25519KeyPair::generate_pkcs8(&SystemRandom::new()).or(Err(Error::FailedToGetRandomBytes))?;
@@ -49,7 +52,8 @@ impl Identity {
         let certified_key = Arc::new(CertifiedKey::new(vec![key_info], key));
         let verifier = Arc::new(KeyVerifier(provider.signature_verification_algorithms));
         // The handshake fails unless both ends have the same wire version and network id.
-        let protocols = vec![format!("nilvara/{WIRE_VERSION}/{network_id}").into_bytes()];
+        let protocols = suffixes.iter().map(|suffix| format!("nilvara/{WIRE_VERSION}/{network_id}{suffix}"));
+        let protocols = Vec::from_iter(protocols.map(String::into_bytes));
 
         let mut client = rustls::ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
@@ -75,6 +79,12 @@ fn parse_node_key(key_info: &[u8]) -> Result<NodeKey, Error> {
 pub fn get_remote_key(connection: &quinn_proto::Connection) -> Option<NodeKey> {
     let key_infos = connection.crypto_session().peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?;
     parse_node_key(key_infos.first()?).ok()
+}
+
+/// Returns whether the handshake has agreed on parity datagrams.
+pub fn supports_parity(connection: &quinn_proto::Connection) -> bool {
+    let data = connection.crypto_session().handshake_data().and_then(|data| data.downcast::<HandshakeData>().ok());
+    data.and_then(|data| data.protocol).is_some_and(|name| name.ends_with(PARITY_SUFFIX.as_bytes()))
 }
 
 /// Accepts any Ed25519 key that has signed the handshake, because peers are anonymous.

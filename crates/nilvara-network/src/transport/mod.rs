@@ -3,6 +3,9 @@
 mod congestion;
 mod connection;
 mod identity;
+mod parity;
+#[cfg(test)]
+mod path_tests;
 mod socket;
 mod streams;
 
@@ -17,9 +20,11 @@ use std::{
 
 pub use congestion::DelayControllerFactory;
 use connection::{Connection, HELLO_WINDOW_BYTES, Phase, RECEIVE_WINDOW_BYTES, create_transport_config};
+use foldhash::HashMap;
 pub use identity::Identity;
 use nilvara_types::PeerId;
-use quinn_proto::{ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, Incoming, ServerConfig, Transmit};
+use parity::{ParityDecoder, is_parity_datagram};
+use quinn_proto::{ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, EndpointConfig, Incoming, ServerConfig, Transmit};
 use rand::seq::IteratorRandom;
 use socket::{Datagram, Sockets};
 use streams::ReadBuffers;
@@ -54,6 +59,8 @@ pub struct Transport {
     client_config: ClientConfig,
     advertised_address: Option<String>,
     connections: BTreeMap<ConnectionHandle, Box<Connection>>,
+    /// By the remote address of a link.
+    parity_decoders: HashMap<SocketAddr, ParityDecoder>,
     lookups: Vec<(String, JoinHandle<io::Result<SocketAddr>>)>,
     /// Holds the datagrams of one write, or the encoding of one frame.
     buffer: Vec<u8>,
@@ -83,12 +90,16 @@ impl Transport {
         server_config.transport_config(create_transport_config(HELLO_WINDOW_BYTES));
         let mut client_config = ClientConfig::new(identity.client_config);
         client_config.transport_config(create_transport_config(RECEIVE_WINDOW_BYTES));
+        let mut endpoint_config = EndpointConfig::default();
+        // Peers then always set the fixed bit, which tells their packets from parity datagrams.
+        endpoint_config.grease_quic_bit(false);
         Ok(Self {
-            endpoint: Endpoint::new(Arc::default(), Some(Arc::new(server_config)), !sockets.may_fragment(), None),
+            endpoint: Endpoint::new(Arc::new(endpoint_config), Some(Arc::new(server_config)), !sockets.may_fragment(), None),
             sockets,
             client_config,
             advertised_address,
             connections: BTreeMap::new(),
+            parity_decoders: HashMap::default(),
             lookups: Vec::new(),
             buffer: Vec::new(),
             read_buffers: ReadBuffers::default(),
@@ -125,7 +136,14 @@ impl Transport {
             self.connect_link(now, protocol, address, lookup.join().expect("a lookup does not panic"));
         }
         let (instant, mut incoming_count) = (self.start_time + now, 0);
-        for Datagram { source, local_ip, bytes } in self.sockets.read_datagrams() {
+        for Datagram { source, local_ip, mut bytes } in self.sockets.read_datagrams() {
+            let (decoder, is_restored) = (self.parity_decoders.get_mut(&source), is_parity_datagram(&bytes));
+            if is_restored {
+                let Some(restored) = decoder.and_then(|decoder| decoder.restore_datagram(&bytes)) else { continue };
+                bytes = restored;
+            } else if let Some(decoder) = decoder {
+                decoder.record_datagram(&bytes);
+            }
             let response = match self.endpoint.handle(instant, source, local_ip, None, bytes, &mut self.buffer) {
                 Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                     if let Some(connection) = self.connections.get_mut(&handle) {
@@ -141,7 +159,7 @@ impl Transport {
                 Some(DatagramEvent::Response(transmit)) => Some(transmit),
                 None => None,
             };
-            if let Some(transmit) = response {
+            if let Some(transmit) = response.filter(|_| !is_restored) {
                 self.sockets.send_datagrams(None, &transmit, &mut self.buffer);
             }
             self.buffer.clear();
@@ -154,6 +172,16 @@ impl Transport {
         if now >= self.maintenance_time {
             self.maintenance_time = now + MAINTENANCE_INTERVAL;
             self.check_timeouts(now, protocol);
+            self.update_parity_decoders();
+        }
+    }
+
+    /// Keeps one decoder per link, so that other sources take no memory.
+    fn update_parity_decoders(&mut self) {
+        let mut previous = std::mem::take(&mut self.parity_decoders);
+        for connection in self.connections.values().filter(|connection| connection.phase == Phase::Linked) {
+            let address = connection.quic.remote_address();
+            self.parity_decoders.entry(address).or_insert_with(|| previous.remove(&address).unwrap_or_default());
         }
     }
 
@@ -271,7 +299,7 @@ impl Transport {
             {
                 connection.report_failure(instant, protocol, error);
             }
-            connection.send_datagrams(instant, &mut self.sockets, &mut self.buffer);
+            connection.send_datagrams(instant, &mut self.sockets, &mut self.buffer, protocol.is_bandwidth_limited());
             while let Some(event) = connection.quic.poll_endpoint_events() {
                 if let Some(event) = self.endpoint.handle_event(handle, event) {
                     connection.is_active = true;
@@ -294,7 +322,7 @@ impl Transport {
         let Some(connection) = find_link(&mut self.connections, peer) else { return };
         // The link ends whether or not its last frames leave.
         connection.writer.write_frames(&mut connection.quic).ok();
-        connection.send_datagrams(self.start_time + now, &mut self.sockets, &mut self.buffer);
+        connection.send_datagrams(self.start_time + now, &mut self.sockets, &mut self.buffer, true);
         connection.close(self.start_time + now);
     }
 
@@ -350,7 +378,7 @@ impl Drop for Transport {
     fn drop(&mut self) {
         for connection in self.connections.values_mut() {
             connection.close(Instant::now());
-            connection.send_datagrams(Instant::now(), &mut self.sockets, &mut self.buffer);
+            connection.send_datagrams(Instant::now(), &mut self.sockets, &mut self.buffer, true);
         }
     }
 }

@@ -21,6 +21,7 @@ const MESSAGES_PER_READ: usize = 16;
 const MAX_READ_BYTES: u64 = 512 << 10;
 /// Together, the datagrams of one write stay below the 64 KiB limit of segmentation offload.
 const MAX_DATAGRAMS_PER_WRITE: usize = 32;
+pub const MAX_WRITE_BYTES: u64 = 1500 * MAX_DATAGRAMS_PER_WRITE as u64;
 const MAX_PROBE_SOCKETS: usize = 4;
 
 pub struct Datagram {
@@ -56,6 +57,8 @@ pub struct Sockets {
     pub write_count: u64,
     /// Whether the last read stopped at [`MAX_READ_BYTES`].
     pub has_unread_datagrams: bool,
+    /// The bytes that may arrive between two reads. The kernel's buffer also holds its metadata, and a rise of the rate.
+    pub max_unread_bytes: u64,
     /// The listen socket, and then at most one socket per IP version for the destinations that it cannot reach.
     sockets: Vec<Socket>,
     /// The socket of each connection that probes a bootstrap address.
@@ -68,12 +71,15 @@ pub struct Sockets {
 impl Sockets {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let poll = Poll::new()?;
+        let socket = Socket::bind(address, &poll)?;
+        let buffer_bytes = socket.state.recv_buffer_size((&socket.socket).into())? as u64;
         Ok(Self {
             sent_bytes: 0,
             received_bytes: 0,
             write_count: 0,
             has_unread_datagrams: false,
-            sockets: vec![Socket::bind(address, &poll)?],
+            max_unread_bytes: (buffer_bytes / 8).min(MAX_READ_BYTES / 2),
+            sockets: vec![socket],
             probe_sockets: BTreeMap::new(),
             poll,
             events: Events::with_capacity(4),
@@ -140,16 +146,24 @@ impl Sockets {
     /// Sends the datagrams at the start of `buffer`, and clears it. QUIC treats a failed write as packet loss.
     pub fn send_datagrams(&mut self, peer: Option<PeerId>, transmit: &quinn_proto::Transmit, buffer: &mut Vec<u8>) {
         let quinn_proto::Transmit { destination, size, segment_size, src_ip, .. } = *transmit;
-        let transmit = quinn_udp::Transmit { destination, ecn: None, contents: &buffer[..size], segment_size, src_ip };
+        // Without segmentation offload, a parity datagram needs a write of its own.
+        let write_bytes = segment_size.filter(|_| self.get_max_datagrams_per_write() == 1).unwrap_or(size);
+        for contents in buffer[..size].chunks(write_bytes) {
+            self.write_datagrams(peer, &quinn_udp::Transmit { destination, ecn: None, contents, segment_size, src_ip });
+        }
+        buffer.clear();
+    }
+
+    fn write_datagrams(&mut self, peer: Option<PeerId>, transmit: &quinn_udp::Transmit) {
+        let (destination, size) = (transmit.destination, transmit.contents.len());
         let socket = match peer.and_then(|peer| self.probe_sockets.get(&peer)) {
             Some(socket) => Ok(socket),
             None => self.select_socket(destination),
         };
-        match socket.and_then(|Socket { socket, state, .. }| state.try_send(socket.into(), &transmit)) {
+        match socket.and_then(|Socket { socket, state, .. }| state.try_send(socket.into(), transmit)) {
             Ok(()) => (self.sent_bytes, self.write_count) = (self.sent_bytes + size as u64, self.write_count + 1),
             Err(error) => tracing::debug!(%destination, %error, "write failed"),
         }
-        buffer.clear();
     }
 
     fn select_socket(&mut self, destination: SocketAddr) -> io::Result<&Socket> {
