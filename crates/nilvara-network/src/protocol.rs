@@ -15,7 +15,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use crate::{
     address_scope::AddressScope,
     context::{Action, Context, Link, Receipt, Slot, SlotSet},
-    gossip::{Gossip, is_network_congested},
+    gossip::{Gossip, is_network_congested, item_cache::PREFETCH_COUNT},
     interface::{Command, Event, MAX_RESPONSE_BYTES, NodeKey, PeerInfo, Priority, RequestId, Statistics},
     peers::peer_manager::PeerManager,
     relay::{block_relay::BlockRelay, compression::GossipView, payload_relay::PayloadRelay},
@@ -172,8 +172,11 @@ impl Protocol {
             }
             Command::PublishPayload { block, payload } => self.payloads.publish_payload(context, &block, payload),
             Command::PublishTransactions { transactions, source, priority } => {
-                for transaction in &transactions {
-                    self.transactions.publish_item(context, transaction, source.is_none(), priority);
+                for chunk in transactions.chunks(PREFETCH_COUNT) {
+                    self.transactions.cache.prefetch_items(chunk);
+                    for transaction in chunk {
+                        self.transactions.publish_item(context, transaction, source.is_none(), priority);
+                    }
                 }
             }
             Command::ReleaseTransactions(payload) => self.transactions.cache.mark_final(&payload),

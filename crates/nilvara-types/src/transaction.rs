@@ -152,6 +152,11 @@ impl Transaction {
         &*self.0
     }
 
+    /// Reading the count loads the cache line that a clone or a drop writes.
+    pub fn count_clones(&self) -> usize {
+        Arc::strong_count(&self.0)
+    }
+
     pub fn as_plain(&self) -> Option<&PlainTransaction> {
         if let Content::Plain(plain) = self.content() { Some(plain) } else { None }
     }

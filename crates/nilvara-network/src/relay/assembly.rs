@@ -7,8 +7,9 @@ use nilvara_config::PayloadEncoding;
 use nilvara_types::{Hash, Payload, Transaction, merkle};
 
 use crate::{
-    gossip::item_cache::ItemCache,
+    gossip::item_cache::{ItemCache, PREFETCH_COUNT},
     wire::{
+        batch::Item,
         bitmap::Bitmap,
         frame::ChunkRequest,
         manifest::{Availability, Manifest, SEGMENT_LENGTH, Salt, TransactionKeys},
@@ -131,7 +132,8 @@ impl Assembly {
     fn scan_cache(&mut self, cache: &mut ItemCache<Transaction>) {
         let unmatched_count = self.unmatched_keys.len();
         for encoding in self.encodings.clone() {
-            for entry in cache.iter_mut_since(self.scanned_position).filter(|entry| !entry.is_final) {
+            let mut matches = Vec::with_capacity(PREFETCH_COUNT);
+            for entry in cache.iter_pending_mut_since(self.scanned_position) {
                 if self.unmatched_keys.is_empty() {
                     break;
                 }
@@ -139,13 +141,23 @@ impl Assembly {
                     self.unmatched_keys.remove(&self.salt.compute_cached_key(encoding, entry.fingerprint, &entry.item))
                 {
                     entry.mark_included();
-                    self.fill_index(index as usize, &entry.item);
+                    matches.push((index, &entry.item));
+                    if matches.len() == PREFETCH_COUNT {
+                        self.fill_indexes(&mut matches);
+                    }
                 }
             }
+            self.fill_indexes(&mut matches);
         }
         self.missed_key_count += self.new_key_count.saturating_sub(unmatched_count - self.unmatched_keys.len());
         self.scanned_key_count += std::mem::take(&mut self.new_key_count);
         self.scanned_position = cache.get_end_position();
+    }
+
+    /// Empties `matches`. A clone waits for its cache miss, so those are overlapped first.
+    fn fill_indexes(&mut self, matches: &mut Vec<(u32, &Transaction)>) {
+        matches.iter().for_each(|(_, transaction)| transaction.prefetch_memory());
+        matches.drain(..).for_each(|(index, transaction)| self.fill_index(index as usize, transaction));
     }
 
     fn fill_index(&mut self, index: usize, transaction: &Transaction) {

@@ -190,7 +190,13 @@ impl Connection {
     }
 
     /// Runs QUIC's timers, and sends all that congestion control and pacing allow.
-    pub fn send_datagrams(&mut self, instant: Instant, sockets: &mut Sockets, buffer: &mut Vec<u8>, is_bandwidth_limited: bool) {
+    pub fn send_datagrams(
+        &mut self,
+        instant: Instant,
+        sockets: &mut Sockets,
+        buffer: &mut Vec<u8>,
+        is_bandwidth_limited: bool,
+    ) {
         self.has_unread_events |= self.has_expired_timer(instant);
         self.quic.handle_timeout(instant);
         let mut byte_count = 0;
@@ -199,8 +205,10 @@ impl Connection {
             if let Some(encoder) = &mut self.parity_encoder
                 && transmit.destination == self.quic.remote_address()
             {
-                let PathStats { rtt: round_trip, current_mtu, lost_packets: lost_packet_count, .. } = self.quic.stats().path;
-                let link = LinkState { round_trip, mtu_bytes: current_mtu.into(), lost_packet_count, is_bandwidth_limited };
+                let PathStats { rtt: round_trip, current_mtu, lost_packets: lost_packet_count, .. } =
+                    self.quic.stats().path;
+                let link =
+                    LinkState { round_trip, mtu_bytes: current_mtu.into(), lost_packet_count, is_bandwidth_limited };
                 let mut segment_bytes = transmit.segment_size.unwrap_or(transmit.size);
                 encoder.encode_write(instant, link, buffer, &mut segment_bytes);
                 (transmit.size, transmit.segment_size) = (buffer.len(), Some(segment_bytes));

@@ -41,7 +41,10 @@ impl Identity {
     }
 
     /// The ALPN names end with `suffixes`, in the order of preference.
-    pub(super) fn build_configs(network_id: NetworkId, suffixes: &[&str]) -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
+    pub(super) fn build_configs(
+        network_id: NetworkId,
+        suffixes: &[&str],
+    ) -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
         #[expect(deprecated, reason = "links carry only public data, so they need no post-quantum key exchange")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let document = Ed25519KeyPair::generate_pkcs8(&SystemRandom::new()).or(Err(Error::FailedToGetRandomBytes))?;

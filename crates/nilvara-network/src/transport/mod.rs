@@ -24,7 +24,9 @@ use foldhash::HashMap;
 pub use identity::Identity;
 use nilvara_types::PeerId;
 use parity::{ParityDecoder, is_parity_datagram};
-use quinn_proto::{ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, EndpointConfig, Incoming, ServerConfig, Transmit};
+use quinn_proto::{
+    ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, EndpointConfig, Incoming, ServerConfig, Transmit,
+};
 use rand::seq::IteratorRandom;
 use socket::{Datagram, Sockets};
 use streams::ReadBuffers;
@@ -94,7 +96,12 @@ impl Transport {
         // Peers then always set the fixed bit, which tells their packets from parity datagrams.
         endpoint_config.grease_quic_bit(false);
         Ok(Self {
-            endpoint: Endpoint::new(Arc::new(endpoint_config), Some(Arc::new(server_config)), !sockets.may_fragment(), None),
+            endpoint: Endpoint::new(
+                Arc::new(endpoint_config),
+                Some(Arc::new(server_config)),
+                !sockets.may_fragment(),
+                None,
+            ),
             sockets,
             client_config,
             advertised_address,

@@ -1,6 +1,6 @@
 //! Gossip items, and the batches that carry them.
 
-use std::io;
+use std::{hint::black_box, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_config::GossipStrategy;
@@ -26,8 +26,12 @@ pub trait Item: Clone + PartialEq {
     fn compute_item_id(&self) -> ItemId {
         self.compute_fingerprint() as ItemId
     }
-    /// Returns a number that is cheap to get and differs between most items.
-    fn get_probe(&self) -> u64;
+    /// Returns a number that differs between most items, if that is cheaper to get than the fingerprint.
+    fn get_probe(&self) -> Option<u64> {
+        None
+    }
+    /// Loads what a clone, a drop or the fingerprint reads into the CPU's cache.
+    fn prefetch_memory(&self) {}
     /// Returns the item's size in memory.
     fn estimate_bytes(&self) -> usize;
     /// Returns an upper bound on the item's size on the wire.
@@ -52,8 +56,8 @@ impl Item for Transaction {
         truncate_hash(self.witness_hash())
     }
 
-    fn get_probe(&self) -> u64 {
-        self.compute_fingerprint() as u64
+    fn prefetch_memory(&self) {
+        black_box((self.count_clones(), self.witness_hash().0[31], self.encoded_length()));
     }
 
     fn estimate_bytes(&self) -> usize {

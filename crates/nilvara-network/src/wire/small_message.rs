@@ -94,16 +94,16 @@ impl Item for SmallMessage {
         })
     }
 
-    fn get_probe(&self) -> u64 {
+    fn get_probe(&self) -> Option<u64> {
         let signature = match self {
             Self::Vote { solution, .. } => {
-                return solution.nonce ^ solution.timestamp_ms << 20 ^ u64::from(solution.miner.0[0]) << 12;
+                return Some(solution.nonce ^ solution.timestamp_ms << 20 ^ u64::from(solution.miner.0[0]) << 12);
             }
             Self::Attestation(attestation) => &attestation.signature,
             Self::Heartbeat(heartbeat) => &heartbeat.signature,
             Self::ReportRequest(request) => &request.signature,
         };
-        u64::from_le_bytes(*signature.0.first_chunk().expect("a signature has 64 bytes"))
+        signature.0.first_chunk().copied().map(u64::from_le_bytes)
     }
 
     fn estimate_bytes(&self) -> usize {
