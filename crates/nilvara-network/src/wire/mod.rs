@@ -11,6 +11,8 @@
 //! network id in hexadecimal, so the handshake fails between versions or networks. The dialer's first frame is `Hello`, with its advertised
 //! address. The acceptor answers with `Refusal`, which ends the link, or with any other frame. A later `Refusal` announces that it closes the link for lack of a slot.
 //!
+//! Nodes prefer that name followed by `/parity`, which lets either end send the parity datagrams of `transport/parity.rs`.
+//!
 //! # Frames
 //!
 //! All QUIC streams are unidirectional. A stream is a sequence of frames, each preceded by a `u32` length. A frame's first byte is its
