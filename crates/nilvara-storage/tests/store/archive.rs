@@ -854,7 +854,7 @@ fn a_new_disk_asks_for_the_hash_of_a_pack_that_ends_between_a_boundary_and_missi
     let (old_fixture, mut fixture) = (create_fixture(HEIGHT, None), create_fixture(HEIGHT, None));
     let mut old_store = old_fixture.open_store().unwrap().0;
     finalize_heights(&old_fixture, &mut old_store, 1..=75);
-    prune_until(&mut old_store, |reader| reader.get_archived_height() > 60);
+    prune_until(&mut old_store, |reader| reader.get_archived_height() > 70);
     let old_reader = old_store.create_reader();
     drop(old_store);
     let last_height = old_reader.get_archived_height();
