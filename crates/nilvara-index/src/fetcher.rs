@@ -1,6 +1,6 @@
 //! Completes the index for one account, and verifies that against the ledger.
 //!
-//! One source supplies the account's transactions up to the last height that the index lacks, and the index has the later ones.
+//! One source, or as a last resort all peers together, supplies the account's transactions up to the last height that the index lacks, and the index has the later ones.
 //! The batches are accepted only if they hash to the account's outcome chain. Plain transactions are not in that chain, so they
 //! come only from the node's own blocks, and are complete if their number is that of the ledger.
 
@@ -8,6 +8,7 @@ use std::{
     cmp::Reverse,
     collections::VecDeque,
     ops::RangeInclusive,
+    slice,
     sync::{Arc, atomic::Ordering},
     thread,
     time::{Duration, Instant},
@@ -217,6 +218,14 @@ enum Source {
     /// With the time per payment of its last turn, if that has exceeded the maximum.
     Peer(PeerId, Option<Duration>),
     Store,
+    /// The peers that have answered without completing the account. Each may lack another part.
+    PartialPeers,
+}
+
+impl Source {
+    fn is_remote(self) -> bool {
+        matches!(self, Self::Peer(..) | Self::PartialPeers)
+    }
 }
 
 enum SourceResult {
@@ -262,14 +271,16 @@ impl Fetch<'_> {
         let slow_turn_time = self.shared.fetch_queue.lock().failures.get(&(self.view.account, scope)).map(read_time);
         let (slow_turn_time, mut slow_deadline) = (slow_turn_time.unwrap_or(MIN_SLOW_TURN_TIME), None);
         let (mut work_duration, mut have_all_answered) = (Duration::ZERO, !self.may_recover);
-        while let Some(source) = sources.pop_front().or_else(|| slow_peers.pop().map(|(_, source)| source)) {
-            let is_peer = matches!(source, Source::Peer(..));
-            let Some(last_height) = batch_gap.max(plain_gap.filter(|_| !is_peer)) else { continue };
+        let (mut partial_peers, mut last_source) = (Vec::new(), Some(Source::PartialPeers));
+        while let Some(source) = (sources.pop_front().or_else(|| slow_peers.pop().map(|(_, source)| source)))
+            .or_else(|| last_source.take().filter(|_| partial_peers.len() > 1))
+        {
+            let Some(last_height) = batch_gap.max(plain_gap.filter(|_| !source.is_remote())) else { continue };
             let start_time = Instant::now();
-            if let Source::Peer(_, Some(_)) = source {
+            if let Source::Peer(_, Some(_)) | Source::PartialPeers = source {
                 slow_deadline.get_or_insert(start_time + slow_turn_time);
             }
-            let result = self.try_source(source, last_height, time_per_payment, slow_deadline);
+            let result = self.try_source(source, &partial_peers, last_height, time_per_payment, slow_deadline);
             if slow_deadline.is_none() && !matches!(result, Ok(SourceResult::NoAnswer) | Err(IndexError::Store(_))) {
                 work_duration += start_time.elapsed();
             }
@@ -302,6 +313,7 @@ impl Fetch<'_> {
             plain_gap.take_if(|height| *height <= mark.plain_height);
             if let Source::Peer(peer, _) = source {
                 self.shared.fetch_queue.lock().preferred_peer = batch_gap.is_none().then_some(peer);
+                partial_peers.push(peer);
             }
         }
         let is_complete = batch_gap.or(plain_gap).is_none();
@@ -317,6 +329,7 @@ impl Fetch<'_> {
     fn try_source(
         &self,
         source: Source,
+        partial_peers: &[PeerId],
         last_height: u64,
         time_per_payment: Duration,
         deadline: Option<Instant>,
@@ -334,10 +347,16 @@ impl Fetch<'_> {
             Source::Index => view
                 .create_reader(Some(&shared.store), last_height)
                 .scan_batches(Location::default(), |record| copy.add_record(&record).map(|()| true))?,
-            Source::Peer(peer, own_time) => {
-                let time_per_payment = own_time.map_or(time_per_payment, |time| 2 * time);
+            Source::Peer(..) | Source::PartialPeers => {
+                let (peers, time_per_payment) = match &source {
+                    Source::Peer(peer, own_time) => {
+                        (slice::from_ref(peer), own_time.map_or(time_per_payment, |time| 2 * time))
+                    }
+                    // Only `deadline` ends their turn.
+                    _ => (partial_peers, MIN_SLOW_TURN_TIME),
+                };
                 if let Some(result) = self.copy_peer_batches(
-                    peer,
+                    peers,
                     last_height,
                     time_per_payment,
                     deadline,
@@ -357,10 +376,10 @@ impl Fetch<'_> {
             && copy.plain_count + reader.count_plain_transactions(first_indexed_height)? == counts.plain_count;
         let has_batches = copy.chain == expected_chain;
         // Only the chain makes a peer's batches trustworthy.
-        if !has_batches && (!has_plain || matches!(source, Source::Peer(..))) {
+        if !has_batches && (!has_plain || source.is_remote()) {
             return Ok(SourceResult::Answered(AccountMark::default()));
         }
-        if matches!(source, Source::Peer(..)) {
+        if source.is_remote() {
             shared.fetch_queue.lock().response_timeout = ResponseTimeout::from_response_time(max_response_time);
         }
         let mark = AccountMark {
@@ -374,10 +393,10 @@ impl Fetch<'_> {
         Ok(if is_added { SourceResult::Answered(mark) } else { SourceResult::NoAnswer })
     }
 
-    /// Returns `None` if `peer` has sent its last page.
+    /// Returns `None` if `peers` have sent their last pages.
     fn copy_peer_batches(
         &self,
-        peer: PeerId,
+        peers: &[PeerId],
         last_height: u64,
         time_per_payment: Duration,
         deadline: Option<Instant>,
@@ -413,8 +432,8 @@ impl Fetch<'_> {
             }
             Ok(copy.chain.count <= counts.outcomes.chain.count && late_result.is_none())
         };
-        let (peer, heights) = ((&*shared.peers, peer), first_height..=last_height);
-        let end = request_batches(peer, (timeout, max_response_time), view.account, heights, add_batch)?;
+        let (sources, heights) = ((&*shared.peers, peers), first_height..=last_height);
+        let end = request_batches(sources, (timeout, max_response_time), view.account, heights, add_batch)?;
         if *max_response_time >= timeout {
             shared.fetch_queue.lock().response_timeout.record_expiry(timeout);
         }

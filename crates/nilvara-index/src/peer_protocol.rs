@@ -107,10 +107,10 @@ pub(crate) enum TransferEnd {
     Aborted,
 }
 
-/// Calls `visit_batch` with what `peer` sends as the batches of `account` at `heights`, until it returns `false`.
-/// Raises `max_response_time` to the duration of each request.
+/// Calls `visit_batch` with what `sources` send as the batches of `account` at `heights`, until it returns `false`. Those of several
+/// sources are merged. Raises `max_response_time` to the duration of each request.
 pub(crate) fn request_batches(
-    (peers, peer): (&dyn Peers, PeerId),
+    (peers, sources): (&dyn Peers, &[PeerId]),
     (timeout, max_response_time): (Duration, &mut Duration),
     account: PublicKey,
     heights: RangeInclusive<u64>,
@@ -118,16 +118,30 @@ pub(crate) fn request_batches(
 ) -> Result<TransferEnd> {
     let (mut next, last_height) = (Some(Location::first_at(*heights.start())), *heights.end());
     while let Some(first) = next {
-        let request = encode(&(REQUEST_TAG, Request { account, first, last_height }));
-        let start_time = Instant::now();
-        let response = peers.send_request(peer, request, timeout);
-        *max_response_time = start_time.elapsed().max(*max_response_time);
-        let Some(response) = response else { return Ok(TransferEnd::NoAnswer) };
-        let page = match (response.len() <= MAX_RESPONSE_BYTES).then(|| borsh::from_slice::<Option<Page>>(&response)) {
-            Some(Ok(None)) => return Ok(TransferEnd::NoAnswer),
-            Some(Ok(Some(page))) if page.next.is_none() || !page.records.is_empty() => page,
-            _ => return Ok(TransferEnd::Aborted),
-        };
+        let mut page = Page::default();
+        for &peer in sources {
+            let request = encode(&(REQUEST_TAG, Request { account, first, last_height }));
+            let start_time = Instant::now();
+            let response = peers.send_request(peer, request, timeout);
+            *max_response_time = start_time.elapsed().max(*max_response_time);
+            let Some(response) = response else { return Ok(TransferEnd::NoAnswer) };
+            match (response.len() <= MAX_RESPONSE_BYTES).then(|| borsh::from_slice::<Option<Page>>(&response)) {
+                Some(Ok(None)) => return Ok(TransferEnd::NoAnswer),
+                Some(Ok(Some(Page { records, next }))) => {
+                    page.records.extend(records);
+                    page.next = page.next.into_iter().chain(next).min();
+                }
+                _ => return Ok(TransferEnd::Aborted),
+            }
+        }
+        if sources.len() > 1 {
+            page.records.retain(|(location, _)| page.next.is_none_or(|next| *location < next));
+            page.records.sort_by_key(|(location, _)| *location);
+            page.records.dedup_by_key(|(location, _)| *location);
+        }
+        if page.next.is_some() && page.records.is_empty() {
+            return Ok(TransferEnd::Aborted);
+        }
         for (location, value) in page.records {
             let record =
                 borsh::from_slice::<StoredRecord>(&value).ok().and_then(|stored| Record::from_stored(location, stored));

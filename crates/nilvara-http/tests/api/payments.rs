@@ -482,7 +482,6 @@ async fn a_syncing_node_reports_an_attempt_that_it_holds_as_pending() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn two_peers_that_each_lack_one_batch_supply_an_account_together() {
     let [(source, _), first, second, (node, client)] = [(); 4].map(|()| start_node());
     first.0.finalize_block(&source.finalize_transactions(&[source.sign_batch(0, 0, vec![pay(0, 1)])]));
@@ -498,9 +497,5 @@ async fn two_peers_that_each_lack_one_batch_supply_an_account_together() {
     [&first.0, &second.0].iter().for_each(|peer| node.index_peers().add_node(peer, |_| ()));
     let wait_for_answer = async { while read_states(&client, 0, &[0]).await == ["unknown syncing"] {} };
     tokio::time::timeout(Duration::from_secs(100), wait_for_answer).await.unwrap();
-    assert_eq!(
-        read_states(&client, 0, &[0, 1]).await,
-        ["final"; 2],
-        "known issue: one peer must have all missing batches"
-    );
+    assert_eq!(read_states(&client, 0, &[0, 1]).await, ["final"; 2]);
 }
