@@ -17,12 +17,16 @@ pub(crate) struct HaltNotices {
     /// The conflict height in each signer's latest heartbeat.
     heights: HashMap<PublicKey, u64>,
     /// The lowest height that a third of the weight has withdrawn. It outlasts the notices, since halted nodes get erased.
-    pub disputed_height: Option<u64>,
+    disputed_height: Option<u64>,
+    /// The highest certified height at the last notice. The halted signers may have signed up to there.
+    certified_height: u64,
+    /// Whether such blocks have become final after a stall, which shows no progress.
+    has_stalled: bool,
 }
 
 impl HaltNotices {
     /// Records a verified heartbeat of a signer of `table`.
-    pub fn record_heartbeat(&mut self, table: &SignerTable, heartbeat: &Heartbeat) {
+    pub fn record_heartbeat(&mut self, table: &SignerTable, heartbeat: &Heartbeat, certified_height: u64) {
         let notice = heartbeat.nonces.last().filter(|entry| entry.hold_ms == NOTICE_HOLD_MS && !heartbeat.is_trusted);
         let Some(&EchoedNonce { nonce: height, .. }) = notice else {
             self.heights.remove(&heartbeat.key);
@@ -37,5 +41,19 @@ impl HaltNotices {
         let height =
             crate::delay_monitor::find_weighted_quantile(notices.collect(), |weight| 3 * weight >= total_weight);
         self.disputed_height = self.disputed_height.into_iter().chain(height).min();
+        self.certified_height = certified_height;
+    }
+
+    /// Only a block that was certified after the notices ends the dispute. `was_advancing` applies to the time before `height`.
+    pub fn record_final_height(&mut self, height: u64, was_advancing: bool) {
+        if self.disputed_height.is_some() && height <= self.certified_height {
+            self.has_stalled |= !was_advancing;
+        } else {
+            *self = Self::default();
+        }
+    }
+
+    pub fn find_disputed_height(&self, is_advancing: bool) -> Option<u64> {
+        self.disputed_height.filter(|_| self.has_stalled || !is_advancing)
     }
 }

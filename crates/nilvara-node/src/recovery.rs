@@ -116,7 +116,8 @@ pub fn publish_dispute(context: &Context, height: Option<u64>) {
         tracing::warn!(
             height,
             "another final history forks at this height, and finality has stalled; the node withholds the outcomes from \
-             there on until it finalizes a block, or its operator abandons that history"
+             there on until it finalizes a block. Abandoning that history ends this sooner only if no third of the weight has \
+             announced a halt"
         );
     }
 }

@@ -159,12 +159,12 @@ impl Consensus {
         self.effects.push(Effect::Finalize(finalization));
         hashes.into_iter().for_each(|hash| self.advance_stored_block(hash));
         if is_final {
-            let stored = self.chain.tree.stored();
+            let (stored, was_advancing) = (self.chain.tree.stored(), self.is_advancing(self.now.monotonic));
+            self.finality.halt_notices.record_final_height(stored.height(), was_advancing);
             // The blocks that were stored earlier without being final have no `vote_risk` on the disk.
             let vote_risk = stored.bound.vote_risk.filter(|_| unreported_height > self.finality.height);
             (self.finality.height, self.finality.hash) = (stored.height(), stored.hash());
             (self.finality.last_time, self.finality.lacks_commit_weight) = (Some(self.now.monotonic), false);
-            self.finality.halt_notices = Default::default();
             self.update_vote_basis();
             self.record_final_level(level);
             self.lower_vote_risks(vote_risk.map(|vote_risk| (unreported_height, vote_risk)));

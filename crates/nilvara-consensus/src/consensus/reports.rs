@@ -100,7 +100,7 @@ impl Consensus {
             self.signer.record_own_heartbeat(now, &heartbeat, round_trip.is_some());
         }
         self.record_operation_parts(&heartbeat);
-        self.finality.halt_notices.record_heartbeat(self.chain.table(), &heartbeat);
+        self.finality.halt_notices.record_heartbeat(self.chain.table(), &heartbeat, self.chain.pool.highest_height());
         self.monitor.record_heartbeat(self.now, &heartbeat, round_trip);
         self.broadcast_message(source, ConsensusMessage::Heartbeat(heartbeat));
     }

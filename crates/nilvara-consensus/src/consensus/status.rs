@@ -32,7 +32,7 @@ impl Consensus {
         });
         let withheld_reason = self.find_withheld_reason(now);
         let stall_time = self.get_stall_time().filter(|_| withheld_reason.is_none());
-        let halt_height = self.finality.halt_notices.disputed_height.filter(|_| !self.is_advancing(now));
+        let halt_height = self.finality.halt_notices.find_disputed_height(self.is_advancing(now));
         let disputed_height = halt_height.into_iter().chain(self.recovery.find_discarded_height()).min();
         ConsensusStatus {
             final_level: self.finality.basis.final_level,
@@ -72,7 +72,7 @@ impl Consensus {
         Some(time? + self.timing.withheld_timeout)
     }
 
-    fn is_advancing(&self, now: Duration) -> bool {
+    pub(super) fn is_advancing(&self, now: Duration) -> bool {
         self.get_stall_time().is_some_and(|time| now < time)
     }
 

@@ -847,3 +847,56 @@ fn a_node_disputes_the_blocks_that_a_known_recovery_discards_until_it_abandons_t
     cluster.run_command(2, build_begin_command(false, vec![proposal.compute_hash()])).unwrap();
     assert_eq!(cluster.get_status(2).disputed_height, None);
 }
+
+/// Halts three of seven signers on evidence that the others cannot verify.
+fn halt_three_signers(cluster: &mut Cluster) {
+    let mut certificate = cluster.forge_certificate(3, Hash([1; 32]), Phase::Commit);
+    certificate.statement.boundary = Hash([2; 32]);
+    for node in &mut cluster.nodes[..3] {
+        node.inputs.push(Input::Conflict(Conflict {
+            evidence: Box::new([certificate.clone(), certificate.clone()]),
+            height: 3,
+        }));
+    }
+    cluster.run_seconds(10.0);
+}
+
+#[test]
+fn abandoning_a_recovery_keeps_the_dispute_of_halt_notices_which_name_no_history() {
+    let mut cluster = start_cluster(7, 1_024);
+    halt_three_signers(&mut cluster);
+    (0..3).for_each(|index| cluster.restart_node(index, None));
+    cluster.nodes[6].side = 1;
+    cluster.run_command(6, build_begin_command(false, vec![Hash([3; 32])])).unwrap();
+    assert_eq!(cluster.get_status(6).disputed_height, Some(3));
+}
+
+/// Node 6 is cut off until the halted signers are gone.
+fn return_after_halted_signers() -> Cluster {
+    let mut cluster = start_cluster(7, 1_024);
+    cluster.nodes[6].side = 1;
+    halt_three_signers(&mut cluster);
+    (0..3).for_each(|index| cluster.nodes[index].side = 2);
+    cluster.nodes[6].side = 0;
+    cluster.connect_nodes();
+    cluster
+}
+
+#[test]
+fn blocks_that_were_committed_before_the_halt_notices_do_not_end_the_dispute() {
+    let mut cluster = return_after_halted_signers();
+    let final_height = cluster.get_status(5).final_height;
+    for _ in 0..40 {
+        cluster.run_seconds(0.5);
+        assert_eq!(cluster.get_status(5).disputed_height, Some(3));
+    }
+    assert!(cluster.get_status(5).final_height > final_height);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_node_that_was_cut_off_while_the_halted_signers_ran_disputes_their_blocks() {
+    let mut cluster = return_after_halted_signers();
+    cluster.run_seconds(20.0);
+    assert!(cluster.get_status(6).disputed_height.is_some(), "known issue: no peer relays an old notice");
+}
