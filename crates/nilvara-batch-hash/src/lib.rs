@@ -16,7 +16,7 @@ type Block = [u8; BLOCK_BYTES];
 const LANE_COUNT: usize = 16;
 const BLOCK_BYTES: usize = 64;
 /// The libraries hash fewer messages than this faster.
-const MIN_LANE_COUNT: usize = 5;
+pub const MIN_LANE_COUNT: usize = 5;
 /// SHA-256 appends at least a byte with one bit, and the length.
 const MIN_PADDING_BYTES: usize = 9;
 const MAX_SHA256_BLOCK_COUNT: usize = 2;

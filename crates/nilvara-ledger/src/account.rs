@@ -82,6 +82,7 @@ fn write_number(bytes: &mut Vec<u8>, number: u64) {
     leb128::write::unsigned(bytes, number).expect("a vector accepts every write");
 }
 
+#[inline]
 fn read_number(bytes: &mut &[u8]) -> Option<u64> {
     leb128::read::unsigned(bytes).ok()
 }
@@ -131,25 +132,33 @@ impl Account {
     }
 
     #[inline]
-    pub fn decode(mut bytes: &[u8]) -> Option<Self> {
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let mut account = Self::default();
+        account.decode_fields(bytes)?;
+        Some(account)
+    }
+
+    /// Like [`Self::decode`], without moving the result. `self` must be the default.
+    #[inline]
+    pub fn decode_fields(&mut self, mut bytes: &[u8]) -> Option<()> {
         let bytes = &mut bytes;
         let header = bytes.split_off_first().copied().unwrap_or(0);
-        let mut account = Self { is_open: header & OPEN_FLAG != 0, ..Self::default() };
+        self.is_open = header & OPEN_FLAG != 0;
         for _ in 0..Some(usize::from(header & CELL_COUNT_MASK)).filter(|&count| count <= PREPAID_CELL_COUNT)? {
-            account.prepaid_cells.push((Field::from_code(read_number(bytes)?.try_into().ok()?)?, read_number(bytes)?));
+            self.prepaid_cells.push((Field::from_code(read_number(bytes)?.try_into().ok()?)?, read_number(bytes)?));
         }
         if header & CHAIN_FLAG != 0 {
-            account.chain =
+            self.chain =
                 OutcomeChain { count: read_number(bytes)?, hash: Hash(bytes.split_off(..32)?.try_into().ok()?) };
         }
         if header & POLICY_FLAG != 0 {
-            account.policy = Some(SigningPolicy::deserialize(bytes).ok()?.into());
+            self.policy = Some(SigningPolicy::deserialize(bytes).ok()?.into());
         }
         if header & COUNTS_FLAG != 0 {
-            (account.further_cell_count, account.retention_count) = (read_number(bytes)?, read_number(bytes)?);
-            account.instruction_count = if bytes.is_empty() { 0 } else { read_number(bytes)? };
+            (self.further_cell_count, self.retention_count) = (read_number(bytes)?, read_number(bytes)?);
+            self.instruction_count = if bytes.is_empty() { 0 } else { read_number(bytes)? };
         }
-        bytes.is_empty().then_some(account)
+        bytes.is_empty().then_some(())
     }
 }
 

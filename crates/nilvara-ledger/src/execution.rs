@@ -8,9 +8,9 @@ mod secondary_ids;
 use std::{borrow::Borrow, ops::RangeInclusive};
 
 use nilvara_types::{
-    Action, Amount, Asset, AssetId, Content, DEADLINE_BLOCK_VERSION, Genesis, InstructionNumber, InvalidKey, Operation,
-    PlainTransaction, PublicKey, RETIRED_LANES, Rejection, RejectionReason, Rejections, Transaction, TransactionBody,
-    TransactionId, compute_max_use_units, split_payload,
+    Action, Amount, Asset, AssetId, Batch, Content, DEADLINE_BLOCK_VERSION, Genesis, InstructionNumber, InvalidKey,
+    Operation, PlainTransaction, PublicKey, RETIRED_LANES, Rejection, RejectionReason, Rejections, Transaction,
+    TransactionBody, TransactionId, compute_max_use_units, split_payload,
 };
 
 pub use self::secondary_ids::{count_ids, find_heights_key};
@@ -23,7 +23,7 @@ use crate::{
     globals::Globals,
     instructions::SenderTag,
     operations::Failure,
-    prefetch::{append_other_keys, list_addresses, split_batches},
+    prefetch::{BATCH_OPERATION_COUNT, append_other_keys, list_addresses, split_batches},
     pricing::{
         FREE_REWARD_ACCOUNT_COUNT, PriceSchedule, RowKind, compute_byte_reserve, compute_max_growth_units,
         compute_max_operation_count, compute_max_payment_count, compute_minimum_fee,
@@ -266,7 +266,17 @@ impl<'a> Executor<'a> {
     }
 
     pub fn prefetch_batch<T: Borrow<Transaction>>(&mut self, batch: &[T]) {
-        self.writer.tip.window.prefetch_keys(batch.iter().map(T::borrow));
+        let mut ids = Vec::with_capacity(3 * BATCH_OPERATION_COUNT);
+        for Batch { sender, payments, .. } in batch.iter().map(T::borrow).filter_map(Transaction::as_batch) {
+            for payment in payments {
+                ids.push((sender, payment.id));
+                payment
+                    .secondary_id
+                    .into_iter()
+                    .for_each(|id| self.list_used_ids(id).for_each(|id| ids.push((sender, id))));
+            }
+        }
+        self.writer.tip.window.prefetch_ids(&ids);
         let mut other_keys = Vec::new();
         batch.iter().for_each(|transaction| append_other_keys(transaction.borrow(), &mut other_keys));
         self.writer.prefetch_records(batch.iter().map(T::borrow).flat_map(list_addresses), other_keys);
@@ -295,7 +305,7 @@ impl<'a> Executor<'a> {
         self.writer.commit_changes();
         self.writer.depositor =
             (self.version >= BATCH_RULES_VERSION).then(|| (*transaction.get_paying_account(), self.balance_price));
-        let before_fee = self.writer.create_savepoint();
+        let before_fee = &self.writer.create_savepoint();
         let result = match transaction.content() {
             Content::Plain(plain) => self.apply_plain(transaction, plain, overdraft, before_fee),
             Content::Batch(signed) => self.apply_batch(transaction, &signed.batch, overdraft, before_fee),
@@ -395,7 +405,7 @@ impl<'a> Executor<'a> {
         transaction: &Transaction,
         plain: &'t PlainTransaction,
         overdraft: Overdraft,
-        before_fee: Savepoint,
+        before_fee: &Savepoint,
     ) -> Result<Execution<'t>, InclusionError> {
         let sender = self.consume_slot(transaction, &plain.body)?;
         // A rejected transaction has its lane and its bytes too, so it cannot be included without their reserve.
@@ -405,7 +415,7 @@ impl<'a> Executor<'a> {
             _ => InclusionError::CannotCoverReserve,
         })?;
         self.check_growth()?;
-        let before_operations = self.writer.create_savepoint();
+        let before_operations = &self.writer.create_savepoint();
         if let Some((reason, debtor)) = self.execute_operations(transaction.id(), plain, sender, before_operations)? {
             if overdraft.defers(reason) {
                 return Ok(Execution::Deferred { debtor });
@@ -449,7 +459,7 @@ impl<'a> Executor<'a> {
         id: &TransactionId,
         plain: &'t PlainTransaction,
         sender: AccountIndex,
-        start: Savepoint,
+        start: &Savepoint,
     ) -> Result<Option<Failure<'t>>, InclusionError> {
         let body = &plain.body;
         let deadline_ms = body.find_deadline_ms().filter(|_| self.version >= DEADLINE_BLOCK_VERSION);
@@ -503,7 +513,7 @@ impl<'a> Executor<'a> {
     fn raise_reserve(
         &mut self,
         account: AccountIndex,
-        start: Savepoint,
+        start: &Savepoint,
         byte_reserve: Amount,
     ) -> Result<(), RejectionReason> {
         if (self.writer.growth.unit_count == start.growth.unit_count && byte_reserve == 0)

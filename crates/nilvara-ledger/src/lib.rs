@@ -24,6 +24,7 @@ mod hashed_slab;
 mod instructions;
 mod ledger;
 mod legacy;
+mod loaded_accounts;
 mod mempool;
 mod opening_state;
 mod operations;

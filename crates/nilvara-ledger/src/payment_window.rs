@@ -3,25 +3,33 @@
 //! Each height appends one immutable [`Segment`] of keys, and each key has a serial number. A hash table maps a key's hash to
 //! its serial numbers, so a key is stored once.
 
-use std::{cell::Cell, collections::VecDeque, hash::BuildHasher, sync::Arc};
+use std::{cell::RefCell, collections::VecDeque, hash::BuildHasher, sync::Arc};
 
 use foldhash::quality::RandomState;
 use nilvara_state::{Key, Record};
 use nilvara_types::{Domain, Hash, PAYMENT_WINDOW_HEIGHTS, PaymentId, PublicKey, Transaction};
 
-use crate::{hashed_slab::IndexTable, records::create_window_part_key, tables::Tables};
+use crate::{
+    hashed_slab::IndexTable, prefetch::BATCH_OPERATION_COUNT, records::create_window_part_key, tables::Tables,
+};
 
 /// A hash table stops the ledger while it grows, so the index is sharded.
 const SHARD_COUNT: usize = 64;
 const KEYS_PER_RECORD: usize = 1_024;
-const RECENT_KEY_COUNT: usize = 1_024;
+/// A batch of transactions has about 400 ids if each payment takes a lock.
+const MAX_RECENT_KEY_COUNT: usize = 2_048;
+const RECENT_SLOT_COUNT: usize = 8_192;
 
 /// A collision can only skip a payment, and one with another sender's id takes over 2^100 attempts.
 pub type WindowKey = [u8; 16];
 
+fn truncate_hash(hash: &Hash) -> WindowKey {
+    *hash.0.first_chunk().expect("a hash has 32 bytes")
+}
+
 #[inline]
 pub fn create_window_key(sender: &PublicKey, id: &PaymentId) -> WindowKey {
-    *Hash::compute(Domain::WindowKey, &(sender, id)).0.first_chunk().expect("a hash has 32 bytes")
+    truncate_hash(&Hash::compute(Domain::WindowKey, &(sender, id)))
 }
 
 /// The keys that got an outcome in one block, in execution order.
@@ -47,7 +55,23 @@ impl Segment {
     }
 }
 
-type RecentKey = (PublicKey, PaymentId, WindowKey);
+/// The keys since the last prefetch, because the check and the insertion of a payment need its key again.
+struct RecentKeys {
+    entries: Vec<(PublicKey, PaymentId, WindowKey)>,
+    /// Indexes of `entries` by the hash of the id. They may be outdated.
+    slots: Box<[u16; RECENT_SLOT_COUNT]>,
+}
+
+impl RecentKeys {
+    #[inline]
+    fn insert_key(&mut self, slot_index: usize, sender: &PublicKey, id: &PaymentId, key: WindowKey) {
+        if self.entries.len() == MAX_RECENT_KEY_COUNT {
+            self.entries.clear();
+        }
+        self.slots[slot_index] = self.entries.len() as u16;
+        self.entries.push((*sender, *id, key));
+    }
+}
 
 pub struct PaymentWindow {
     /// The non-empty segments by ascending height, each with the serial number of its first key.
@@ -60,8 +84,7 @@ pub struct PaymentWindow {
     /// The low 32 bits of the serial numbers. Of a key's final occurrences, only the last is present.
     shards: [IndexTable; SHARD_COUNT],
     hasher: RandomState,
-    /// A direct-mapped cache, because the prefetch, the check and the insertion of a payment each need its key.
-    recent_keys: Box<[Cell<Option<RecentKey>>]>,
+    recent_keys: RefCell<RecentKeys>,
 }
 
 impl Default for PaymentWindow {
@@ -74,7 +97,7 @@ impl Default for PaymentWindow {
             first_open_serial: 0,
             shards: std::array::from_fn(|_| IndexTable::default()),
             hasher: RandomState::default(),
-            recent_keys: vec![Cell::new(None); RECENT_KEY_COUNT].into(),
+            recent_keys: RecentKeys { entries: Vec::new(), slots: Box::new([0; RECENT_SLOT_COUNT]) }.into(),
         }
     }
 }
@@ -113,17 +136,31 @@ impl PaymentWindow {
 
     #[inline]
     pub fn compute_key(&self, sender: &PublicKey, id: &PaymentId) -> WindowKey {
-        let entry = &self.recent_keys[self.hasher.hash_one(u128::from_le_bytes(id.0)) as usize % RECENT_KEY_COUNT];
-        let recent = entry.get().filter(|recent| recent.1 == *id && recent.0 == *sender);
-        let key = recent.map_or_else(|| create_window_key(sender, id), |recent| recent.2);
-        entry.set(Some((*sender, *id, key)));
-        key
+        let (mut recent_keys, slot_index) = (self.recent_keys.borrow_mut(), self.get_recent_slot_index(id));
+        let entry = recent_keys.entries.get(usize::from(recent_keys.slots[slot_index]));
+        entry.filter(|entry| entry.1 == *id && entry.0 == *sender).map(|entry| entry.2).unwrap_or_else(|| {
+            let key = create_window_key(sender, id);
+            recent_keys.insert_key(slot_index, sender, id, key);
+            key
+        })
     }
 
-    /// Prefetches what a look-up or an insertion of the payment ids of `transactions` reads.
+    /// Prefetches what a look-up of the payment ids of `transactions` reads.
     pub fn prefetch_keys<'a>(&self, transactions: impl Iterator<Item = &'a Transaction>) {
+        let mut ids = Vec::with_capacity(BATCH_OPERATION_COUNT);
         for batch in transactions.filter_map(Transaction::as_batch) {
-            batch.payments.iter().for_each(|payment| self.prefetch_key(&self.compute_key(&batch.sender, &payment.id)));
+            ids.extend(batch.payments.iter().map(|payment| (&batch.sender, payment.id)));
+        }
+        self.prefetch_ids(&ids);
+    }
+
+    /// Prefetches what a look-up or an insertion of each (sender, id) reads.
+    pub fn prefetch_ids(&self, ids: &[(&PublicKey, PaymentId)]) {
+        let mut recent_keys = self.recent_keys.borrow_mut();
+        recent_keys.entries.clear();
+        for ((sender, id), hash) in ids.iter().zip(&Hash::compute_many::<49>(Domain::WindowKey, ids.iter())) {
+            self.prefetch_key(&truncate_hash(hash));
+            recent_keys.insert_key(self.get_recent_slot_index(id), sender, id, truncate_hash(hash));
         }
     }
 
@@ -135,9 +172,11 @@ impl PaymentWindow {
     /// Adds `key` to the block that is executing at `height`.
     pub fn insert_key(&mut self, key: WindowKey, height: u64) {
         let (shard_index, hash) = self.hash_key(&key);
-        let shard = &mut self.shards[shard_index];
-        self.open_repeated_keys.extend(shard.list_values(hash).next().map(|_| key));
-        shard.insert_value(hash, (self.first_open_serial + self.open_keys.len() as u64) as u32);
+        let short_serial = (self.first_open_serial + self.open_keys.len() as u64) as u32;
+        if self.shards[shard_index].insert_unless_present(hash, short_serial).is_some() {
+            self.shards[shard_index].insert_value(hash, short_serial);
+            self.open_repeated_keys.push(key);
+        }
         self.open_keys.push(key);
         self.open_height = height;
     }
@@ -237,6 +276,11 @@ impl PaymentWindow {
                 update(&mut self.shards[shard_index], hash, serial as u32);
             }
         }
+    }
+
+    #[inline]
+    fn get_recent_slot_index(&self, id: &PaymentId) -> usize {
+        self.hasher.hash_one(u128::from_le_bytes(id.0)) as usize % RECENT_SLOT_COUNT
     }
 
     #[inline]

@@ -13,11 +13,12 @@ use parking_lot::RwLock;
 use crate::{
     SnapshotError,
     account::Field,
-    delta_writer::{DeltaWriter, LoadedAccount},
+    delta_writer::DeltaWriter,
     execution::BATCH_RULES_VERSION,
     globals::Globals,
     instructions::InstructionChanges,
     legacy::{LegacyDelta, LegacyRows},
+    loaded_accounts::LoadedAccounts,
     opening_state::build_opening_rows,
     payment_window::{PaymentWindow, Segment},
     recent_outcomes::RecentOutcomes,
@@ -51,9 +52,8 @@ pub struct Tip {
     pub window: PaymentWindow,
     /// Present from the first block before version 4 until one of that version is final.
     pub legacy: Option<LegacyRows>,
-    /// Empty. Each block reuses their memory, whose page faults would cost as much as the decoding.
-    pub account_buffer: Vec<LoadedAccount>,
-    pub record_buffer: Vec<u8>,
+    /// Empty between blocks.
+    pub account_buffer: LoadedAccounts,
 }
 
 impl Tip {

@@ -163,40 +163,51 @@ impl RecordCache {
 
     #[inline]
     pub fn read_record(&self, key: &Key) -> Record {
-        let cached = self.find_cached(hash_key(key.as_bytes()), key);
+        let cached = self.visit_cached(hash_key(key.as_bytes()), key, |record| record.to_record());
         cached.unwrap_or_else(|| self.read_records(std::slice::from_ref(key)).remove(0))
     }
 
     /// Returns one record per key, and loads those that the cache lacks concurrently.
     pub fn read_records(&self, keys: &[Key]) -> Vec<Record> {
-        let (written_serial, mut cached) = (self.written_serial.load(SeqCst), Vec::with_capacity(keys.len()));
-        for keys in keys.chunks(2 * PREFETCH_COUNT) {
-            let hashes = Vec::from_iter(keys.iter().map(|key| hash_key(key.as_bytes())));
-            self.prefetch_entries(&hashes);
-            cached.extend(hashes.into_iter().zip(keys).map(|(hash, key)| self.find_cached(hash, key)));
-        }
-        let missing_keys =
-            Vec::from_iter(keys.iter().zip(&cached).filter(|entry| entry.1.is_none()).map(|entry| entry.0));
-        let loaded =
-            if missing_keys.is_empty() { Vec::new() } else { self.require(self.store.read_records(&missing_keys)) };
-        for record in &loaded {
-            let hash = hash_key(record.key_bytes());
-            let mut shard = self.get_shard(hash).lock();
-            // After a further batch, the record may have been changed, written and evicted since it was read.
-            if shard.find_entry(hash, record.key_bytes()).is_none()
-                && self.written_serial.load(SeqCst) == written_serial
-            {
-                self.insert_entry(&mut shard, hash, record.to_view(), 0);
+        let mut records = vec![Record::from_parts(&[], &[]); keys.len()];
+        self.visit_records(keys, |index, record| records[index] = record.to_record());
+        records
+    }
+
+    /// Like [`Self::read_records`], but calls `visit` with the index and the record of each key, in no order. It may hold a lock
+    /// meanwhile, so `visit` must not use the cache.
+    #[inline]
+    pub fn visit_records(&self, keys: &[Key], mut visit: impl FnMut(usize, RecordView)) {
+        let (written_serial, mut missing_indexes) = (self.written_serial.load(SeqCst), Vec::new());
+        let hashes = Vec::from_iter(keys.iter().map(|key| hash_key(key.as_bytes())));
+        for (index, (key, &hash)) in keys.iter().zip(&hashes).enumerate() {
+            if index % (2 * PREFETCH_COUNT) == 0 {
+                self.prefetch_entries(&hashes[index..hashes.len().min(index + 2 * PREFETCH_COUNT)]);
+            }
+            if self.visit_cached(hash, key, |record| visit(index, record)).is_none() {
+                missing_indexes.push(index);
             }
         }
-        let mut loaded = loaded.into_iter();
-        cached.into_iter().filter_map(|record| record.or_else(|| loaded.next())).collect()
+        if missing_indexes.is_empty() {
+            return;
+        }
+        let missing_keys = Vec::from_iter(missing_indexes.iter().map(|&index| &keys[index]));
+        for (index, record) in missing_indexes.into_iter().zip(&self.require(self.store.read_records(&missing_keys))) {
+            visit(index, record.to_view());
+            let mut shard = self.get_shard(hashes[index]).lock();
+            // After a further batch, the record may have been changed, written and evicted since it was read.
+            if shard.find_entry(hashes[index], record.key_bytes()).is_none()
+                && self.written_serial.load(SeqCst) == written_serial
+            {
+                self.insert_entry(&mut shard, hashes[index], record.to_view(), 0);
+            }
+        }
     }
 
     /// Caches the records with the keys that `list_keys` returns, unless no read of them could be slow.
     pub fn prefetch_records(&self, list_keys: impl FnOnce() -> Vec<Key>) {
         if !self.is_complete() && self.store.has_slow_reads() {
-            self.read_records(&list_keys());
+            self.visit_records(&list_keys(), |_, _| {});
         }
     }
 
@@ -306,12 +317,10 @@ impl RecordCache {
 
     /// Returns `None` if only the store knows the record.
     #[inline]
-    fn find_cached(&self, hash: u64, key: &Key) -> Option<Record> {
+    fn visit_cached<T>(&self, hash: u64, key: &Key, visit: impl FnOnce(RecordView) -> T) -> Option<T> {
         let mut shard = self.get_shard(hash).lock();
-        match shard.find_entry(hash, key.as_bytes()) {
-            Some(entry) => Some(entry.record.to_view().to_record()),
-            None => self.is_complete().then(|| Record::new(key, &[])),
-        }
+        let record = shard.find_entry(hash, key.as_bytes()).map(|entry| entry.record.to_view());
+        record.or_else(|| self.is_complete().then(|| key.to_absent_view())).map(visit)
     }
 
     fn insert_entry(&self, shard: &mut Shard, hash: u64, record: RecordView, batch_serial: u32) {

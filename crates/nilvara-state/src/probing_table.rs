@@ -63,16 +63,25 @@ impl<T> ProbingTable<T> {
 
     /// Replaces and returns the first value with `hash` for which `is_match` holds, or else inserts `value`.
     #[inline]
-    pub fn replace_value(&mut self, hash: u32, value: T, mut is_match: impl FnMut(&T) -> bool) -> Option<T> {
-        self.grow_if_full();
-        let hash = normalize_hash(hash);
-        let mut index = self.get_first_index(hash);
-        while self.slots[index].as_ref().is_some_and(|slot| slot.0 != hash || !is_match(&slot.1)) {
-            index = self.get_next_index(index);
-        }
-        let replaced = self.slots[index].replace((hash, value));
+    pub fn replace_value(&mut self, hash: u32, value: T, is_match: impl FnMut(&T) -> bool) -> Option<T> {
+        let index = self.find_match_or_vacancy(normalize_hash(hash), is_match);
+        let replaced = self.slots[index].replace((normalize_hash(hash), value));
         self.length += usize::from(replaced.is_none());
         replaced.map(|slot| slot.1)
+    }
+
+    /// Returns the first value with `hash`, or else inserts `value`.
+    #[inline]
+    pub fn insert_unless_present(&mut self, hash: u32, value: T) -> Option<&T> {
+        let index = self.find_match_or_vacancy(normalize_hash(hash), |_| true);
+        match &mut self.slots[index] {
+            Some(slot) => Some(&slot.1),
+            vacancy => {
+                *vacancy = Some((normalize_hash(hash), value));
+                self.length += 1;
+                None
+            }
+        }
     }
 
     /// Keeps half of the slots free for `count` more values, which shortens the probe sequences of a table that can afford it.
@@ -116,6 +125,16 @@ impl<T> ProbingTable<T> {
         if 4 * (self.length + 1) > 3 * self.slots.len() {
             self.rebuild_slots(self.slots.len() + self.slots.len() / 2, |_| true);
         }
+    }
+
+    #[inline]
+    fn find_match_or_vacancy(&mut self, hash: NonZeroU32, mut is_match: impl FnMut(&T) -> bool) -> usize {
+        self.grow_if_full();
+        let mut index = self.get_first_index(hash);
+        while self.slots[index].as_ref().is_some_and(|slot| slot.0 != hash || !is_match(&slot.1)) {
+            index = self.get_next_index(index);
+        }
+        index
     }
 
     fn with_slot_count(slot_count: usize) -> Self {

@@ -312,9 +312,52 @@ impl OutcomeChain {
         transaction: &Transaction,
         rejections: &[Rejection],
     ) {
+        self.append_link(&ChainLink::new(height, transaction_index, transaction, rejections));
+    }
+
+    /// Appends each of `links` to the chain with the same index, in less time than one by one.
+    pub fn append_links(chains: &mut [Self], links: &[&ChainLink]) {
+        if chains.len() < nilvara_batch_hash::MIN_LANE_COUNT {
+            return chains.iter_mut().zip(links).for_each(|(chain, link)| chain.append_link(link));
+        }
+        let settled = chains.iter().zip(links).filter(|entry| entry.1.reasons.is_empty());
+        let mut hashes =
+            Hash::compute_many::<81>(Domain::OutcomeChain, settled.map(|(chain, link)| (chain.hash, link))).into_iter();
+        for (chain, link) in chains.iter_mut().zip(links) {
+            match link.reasons.is_empty().then(|| hashes.next()).flatten() {
+                Some(hash) => chain.advance_to(hash, link),
+                None => chain.append_link(link),
+            }
+        }
+    }
+
+    fn append_link(&mut self, link: &ChainLink) {
+        self.advance_to(Hash::compute(Domain::OutcomeChain, &(self.hash, link)), link);
+    }
+
+    fn advance_to(&mut self, hash: Hash, link: &ChainLink) {
+        *self = Self { count: self.count.wrapping_add(link.payment_count.into()), hash };
+    }
+}
+
+/// What one batch adds to its sender's [`OutcomeChain`]. Its encoding follows the previous hash in the next.
+#[derive(BorshSerialize)]
+pub struct ChainLink {
+    height: u64,
+    transaction_index: u32,
+    digest: Hash,
+    /// With the index of each payment.
+    reasons: Vec<(u8, RejectionReason)>,
+    #[borsh(skip)]
+    payment_count: u32,
+}
+
+impl ChainLink {
+    /// Takes the arguments of [`OutcomeChain::append_batch`].
+    #[inline]
+    pub fn new(height: u64, transaction_index: u32, transaction: &Transaction, rejections: &[Rejection]) -> Self {
         let reasons = Vec::from_iter(rejections.iter().map(|rejection| (rejection.payment_index, rejection.reason)));
-        let link = (self.hash, height, transaction_index, transaction.id().digest, reasons);
-        let count = self.count.wrapping_add(transaction.count_operations() as u64);
-        *self = Self { count, hash: Hash::compute(Domain::OutcomeChain, &link) };
+        let (digest, payment_count) = (transaction.id().digest, transaction.count_operations() as u32);
+        Self { height, transaction_index, digest, reasons, payment_count }
     }
 }

@@ -1,6 +1,6 @@
 //! The rules that execute a transaction of version 4.
 
-use nilvara_types::{Action, Batch, Payment, PaymentId, Rejection, RejectionReason, Transaction};
+use nilvara_types::{Action, Batch, ChainLink, Payment, PaymentId, Rejection, RejectionReason, Transaction};
 use smallvec::SmallVec;
 
 use super::{
@@ -30,7 +30,7 @@ impl Executor<'_> {
         transaction: &'t Transaction,
         batch: &'t Batch,
         overdraft: Overdraft,
-        before_fee: Savepoint,
+        before_fee: &Savepoint,
     ) -> Result<Execution<'t>, InclusionError> {
         if batch.checked_height >= self.height {
             return Err(InclusionError::CheckedHeightAhead(batch.checked_height));
@@ -50,8 +50,8 @@ impl Executor<'_> {
             if reasons[0].is_some() {
                 continue;
             }
-            let before_payments = self.writer.create_savepoint();
-            if let Some((reason, debtor)) = self.execute_payments(open, payments)? {
+            let before_payments = &self.writer.create_savepoint();
+            if let Some((reason, debtor)) = self.execute_payments(open, payments, before_payments)? {
                 if overdraft.defers(reason) {
                     return Ok(Execution::Deferred { debtor });
                 }
@@ -70,7 +70,7 @@ impl Executor<'_> {
         transaction: &Transaction,
         batch: &'t Batch,
         sender: Option<AccountIndex>,
-        before_fee: Savepoint,
+        before_fee: &Savepoint,
     ) -> Result<OpenBatch<'t>, InclusionError> {
         if !self.writer.is_transaction_authorized(transaction) {
             return Err(InclusionError::Unauthorized);
@@ -86,11 +86,12 @@ impl Executor<'_> {
         Ok(OpenBatch { batch, sender, payer })
     }
 
-    /// Returns `None` if all of `payments` take effect. The caller rolls a failure back.
+    /// Returns `None` if all of `payments` take effect. The caller rolls a failure back to `start`.
     fn execute_payments<'t>(
         &mut self,
         open: OpenBatch<'t>,
         payments: &'t [Payment],
+        start: &Savepoint,
     ) -> Result<Option<Failure<'t>>, InclusionError> {
         let is_expired = |payment: &Payment| {
             !matches!(payment.action, Action::Cancel)
@@ -102,7 +103,6 @@ impl Executor<'_> {
         if payments.iter().filter_map(|payment| payment.secondary_id).any(|id| self.has_conflict(open.batch, id)) {
             return Ok(Some((RejectionReason::Conflict, &open.batch.sender)));
         }
-        let start = self.writer.create_savepoint();
         for payment in payments {
             if let Err(failure) = self.execute_action(open, payment) {
                 return Ok(Some(failure));
@@ -166,6 +166,6 @@ impl Executor<'_> {
         let first_index = self.rejections.0.len();
         self.rejections.0.extend(reasons.iter().zip(0..=u8::MAX).filter_map(create_rejection));
         let rejections = &self.rejections.0[first_index..];
-        self.writer.edit_account(sender).chain.append_batch(height, transaction_index, transaction, rejections);
+        self.writer.append_chain_link(sender, ChainLink::new(height, transaction_index, transaction, rejections));
     }
 }

@@ -29,6 +29,13 @@ pub fn count_ids(block_version: u8, batch: &Batch) -> u64 {
 }
 
 impl Executor<'_> {
+    /// Yields the ids that a payment with `secondary_id` looks up or records in the window, apart from its own.
+    pub(super) fn list_used_ids(&self, secondary_id: PaymentId) -> impl Iterator<Item = PaymentId> {
+        let lock = find_lock(self.version, secondary_id);
+        let lock_ids = lock.map(|lock| [LockMode::Exclusive, LockMode::Shared].map(|mode| lock.to_outcome_id(mode)));
+        lock_ids.into_iter().flatten().chain(lock.is_none().then_some(secondary_id))
+    }
+
     pub(super) fn has_conflict(&self, batch: &Batch, secondary_id: PaymentId) -> bool {
         if self.version < LOCK_BLOCK_VERSION {
             return self.writer.has_outcome_above(batch, &secondary_id);
