@@ -11,6 +11,7 @@ mod late_blocks;
 mod late_commits;
 mod ledger_time;
 mod parameters;
+mod payload_notices;
 mod proof_bound;
 mod proposals;
 mod recovery;

@@ -8,6 +8,7 @@ mod cancellation;
 mod capacity;
 mod concurrent_admission;
 mod currencies;
+mod early_execution;
 mod execution;
 mod fee_changes;
 mod fixture;

@@ -174,6 +174,7 @@ impl AttackEngine {
                 | Effect::Send { .. }
                 | Effect::Mine(_)
                 | Effect::ExpectProposal { .. }
+                | Effect::CheckEarlyPayload { .. }
                 | Effect::CheckOmissions { .. }
                 | Effect::BuildPayload(_)
                 | Effect::Penalize { .. }

@@ -2,9 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use nilvara_consensus::{Input, PayloadRequest, PayloadVerdict};
+use nilvara_consensus::{Input, PayloadContent, PayloadRequest, PayloadVerdict};
 use nilvara_network::Command;
-use nilvara_types::{Block, Hash};
+use nilvara_types::{BLOCK_VERSION, Block, Hash, PayloadCommitment, PayloadDescription};
 use rand::RngExt;
 
 use super::{Cluster, LocalEvent};
@@ -12,14 +12,47 @@ use crate::{DelayMode, workload::LEDGER_MANIFEST};
 
 impl Cluster {
     pub(super) fn build_payload(&mut self, index: usize, request: &PayloadRequest) {
+        let min_time = self.now.saturating_sub(self.options.get_delay_bound());
+        let early_payload = self.get_process(index).early_payload.take().filter(|(parent, time, _)| {
+            *parent == request.parent && *time > min_time && matches!(request.content, PayloadContent::Mempool { .. })
+        });
+        let (commitment, build_time) = match early_payload {
+            Some((_, time, commitment)) => (commitment, time.saturating_sub(self.now)),
+            None => self.select_payload(index, request),
+        };
+        let input = Input::PayloadBuilt { request_id: request.request_id, commitment };
+        self.schedule_event(index, build_time, LocalEvent::Input(input));
+    }
+
+    pub(super) fn build_early_payload(&mut self, index: usize, parent: Hash, height: u64, content: PayloadContent) {
+        let (fee_change, rewarded_miners) = Default::default();
+        let (request_id, version, timestamp_ms) = (0, BLOCK_VERSION, 0);
+        let request =
+            PayloadRequest { request_id, parent, height, version, timestamp_ms, fee_change, rewarded_miners, content };
+        let (commitment, build_time) = self.select_payload(index, &request);
+        if commitment.transaction_count > 0 {
+            let PayloadCommitment { transaction_count, transactions_root, .. } = commitment;
+            let leader = self.nodes[index].key;
+            let payload = PayloadDescription { height, parent, leader, transaction_count, transactions_root };
+            self.workload.bind_payload_id(payload.compute_id(), &commitment);
+            self.get_process(index).early_payload = Some((parent, self.now + build_time, commitment));
+            self.schedule_event(index, build_time, LocalEvent::Input(Input::EarlyPayloadBuilt { parent, commitment }));
+        }
+    }
+
+    pub(super) fn publish_early_payload(&mut self, index: usize, payload: PayloadDescription) {
+        let transactions = self.workload.list_transactions(&payload.compute_id());
+        self.execute_command(index, Command::PublishEarlyPayload { payload, transactions });
+    }
+
+    /// Returns the commitment, and the time that the build takes.
+    fn select_payload(&mut self, index: usize, request: &PayloadRequest) -> (PayloadCommitment, Duration) {
         let mempool = &self.nodes[index].process.as_ref().expect("the node is running").mempool;
         let mut commitment = self.workload.build_payload(self.now, index, mempool, request);
         commitment.state_root =
             self.options.parameters.is_snapshot_height(request.height).then(|| LEDGER_MANIFEST.compute_root());
         let payload = self.workload.get_payload(&commitment.rejections_hash);
-        let build_time = if self.is_honest(index) { payload.compute_check_time() } else { Duration::ZERO };
-        let input = Input::PayloadBuilt { request_id: request.request_id, commitment };
-        self.schedule_event(index, build_time, LocalEvent::Input(input));
+        (commitment, if self.is_honest(index) { payload.compute_check_time() } else { Duration::ZERO })
     }
 
     pub(super) fn check_omissions(&mut self, index: usize, hash: Hash, min_age: Duration) {
@@ -38,7 +71,9 @@ impl Cluster {
 
     pub(super) fn check_payload(&mut self, index: usize, block: Arc<Block>) {
         self.get_process(index).unchecked_blocks.insert(block.hash(), block.clone());
-        if self.nodes[index].disk.tentative_blocks.contains_key(&(block.height(), block.hash())) {
+        if self.get_process(index).announced_payload == Some((block.header().compute_payload_id(), true)) {
+            self.schedule_event(index, Duration::ZERO, LocalEvent::PayloadChecked(block.hash()));
+        } else if self.nodes[index].disk.tentative_blocks.contains_key(&(block.height(), block.hash())) {
             let checked_at = self.now + self.workload.get_payload(&block.hash()).compute_check_time();
             self.schedule_verdict(index, block.hash(), checked_at);
             self.publish_payload(index, block);
@@ -96,7 +131,16 @@ impl Cluster {
 
     /// Reports the payload valid, or waits for that of the parent.
     pub(super) fn report_verdict(&mut self, index: usize, hash: Hash) {
-        let unchecked_blocks = &mut self.get_process(index).unchecked_blocks;
+        let process = self.get_process(index);
+        if process.announced_payload == Some((hash, false)) {
+            process.announced_payload = Some((hash, true));
+            let block = process.unchecked_blocks.values().find(|block| block.header().compute_payload_id() == hash);
+            return match block.map(|block| block.hash()) {
+                Some(block) => self.report_verdict(index, block),
+                None => self.handle_input(index, Input::EarlyPayloadChecked(hash)),
+            };
+        }
+        let unchecked_blocks = &mut process.unchecked_blocks;
         if unchecked_blocks.get(&hash).is_some_and(|block| unchecked_blocks.contains_key(&block.parent())) {
             self.schedule_event(index, self.options.tick, LocalEvent::PayloadChecked(hash));
         } else if unchecked_blocks.remove(&hash).is_some() {
