@@ -192,6 +192,8 @@ impl Strategy for RivalHistories {
 #[derive(Default)]
 struct SecretHistory {
     cut_time: Option<Duration>,
+    /// The block of the victim's latest commit. Its miner can still be on that block's parent.
+    committed_block: nilvara_types::Hash,
     tip: Option<BranchBlock>,
 }
 
@@ -201,10 +203,15 @@ impl Strategy for SecretHistory {
     }
 
     fn observe_conditions(&mut self, now: Now, conditions: &Conditions) {
-        *self = Self { cut_time: (!conditions.sides.is_empty()).then_some(now.monotonic), tip: None };
+        (self.cut_time, self.tip) = ((!conditions.sides.is_empty()).then_some(now.monotonic), None);
     }
 
     fn observe_message(&mut self, source: PeerId, message: &ConsensusMessage) -> bool {
+        if let ConsensusMessage::Attestation(attestation) = message
+            && (source, attestation.statement.phase) == (VICTIM, Phase::Commit)
+        {
+            self.committed_block = attestation.statement.block;
+        }
         let Some(tip) = self.tip.as_mut().filter(|_| source == VICTIM) else { return true };
         match message {
             ConsensusMessage::Vote(vote)
@@ -233,7 +240,9 @@ impl Strategy for SecretHistory {
     fn run_step(&mut self, participant: &mut Participant) -> Option<Arc<Block>> {
         // A public certificate that is still in transit would halt the victim.
         if self.tip.is_none() && participant.now.monotonic >= self.cut_time? + participant.delay_bound() {
-            let tip = participant.tree().find_block(participant.peer_tips.get(&VICTIM)?);
+            let hashes = [*participant.peer_tips.get(&VICTIM)?, self.committed_block];
+            let tip =
+                hashes.iter().filter_map(|hash| participant.tree().find_block(hash)).max_by_key(|block| block.height());
             self.tip = tip.map(|tip| BranchBlock::from_tree(participant, tip));
         }
         let tip = self.tip.as_mut()?;
