@@ -110,10 +110,17 @@ impl LedgerReader {
         self.read_final(|tables| tables.is_instruction_voided(sender, id))
     }
 
-    /// Caches the records that `transactions` use, so that their admission and execution do not wait for the disk.
+    /// Caches the records that `transactions` use, so that their execution does not wait for the disk.
     pub fn prefetch_records<'a>(&self, transactions: impl IntoIterator<Item = &'a Transaction>) {
         let records = self.tables.read().records.clone();
         records.prefetch_records(|| list_execution_keys(transactions));
+    }
+
+    /// Caches the records that [`Self::try_admit_transactions`] reads, so that it does not hold a lock while it waits for the disk.
+    pub fn prefetch_payers(&self, transactions: &[Transaction]) {
+        let records = self.tables.read().records.clone();
+        let addresses = transactions.iter().map(Transaction::get_paying_account);
+        records.prefetch_records(|| addresses.map(create_account_key).collect());
     }
 
     /// Returns the memory of the cached records.

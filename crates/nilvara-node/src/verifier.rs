@@ -383,16 +383,17 @@ pub fn run_verifier(
         drop_excess_gossip(&context.ledger, &mut submissions);
         let start_time = Instant::now();
         verify_submissions(&context.network_id, &submissions);
-        let transactions = submissions.iter().flat_map(|submission| &submission.transactions);
-        context
-            .ledger
-            .prefetch_records(transactions.filter(|transaction| transaction.is_verified(&context.network_id)));
         context.verifier.backlog.lock().last_batch_duration = start_time.elapsed();
+        let transactions = submissions.iter().flat_map(|submission| &submission.transactions);
+        let verified = Vec::from_iter(transactions.filter(|entry| entry.is_verified(&context.network_id)).cloned());
+        context.ledger.prefetch_payers(&verified);
         let now = context.started_at.elapsed();
         let admit_transactions =
             |transactions: &[Transaction], origin| context.ledger.try_admit_transactions(transactions, origin, now);
         let admit_next = |submission| admit_submission(context, network, submission, admit_transactions);
         submissions = submissions.into_iter().filter_map(admit_next).collect();
+        // The relay does not wait for the recipients' records, which are the likelier to be on disk.
+        context.ledger.prefetch_records(&verified);
         // A ledger that is busy with blocks admits nothing. If its next payloads waited for that, it would never catch up.
         while !submissions.is_empty() {
             match verified_submissions.send_timeout(submissions, PAYLOAD_POLL_INTERVAL) {
