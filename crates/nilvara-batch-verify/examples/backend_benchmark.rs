@@ -4,7 +4,7 @@
 fn main() {
     use std::time::Instant;
 
-    use ed25519_zebra::{SigningKey, VerificationKeyBytes};
+    use ed25519_zebra::{SigningKey, VerificationKeyBytes, batch};
     use nilvara_batch_verify::VectorVerifier;
     use rand::RngExt;
     use rand_distr::Zipf;
@@ -20,13 +20,21 @@ fn main() {
         (<[u8; 32]>::from(VerificationKeyBytes::from(&key)), key.sign(&message).to_bytes(), message)
     }));
     println!("microseconds per signature by batch size: minimum and median of {REPEAT_COUNT}, with cached keys");
-    for verifier in VectorVerifier::list_supported() {
-        print!("{verifier:?}");
-        for batch_size in [8, 32, 64, 200, 600, 4_096] {
+    let verify_with_library = |batch: &[([u8; 32], [u8; 64], [u8; 32])]| {
+        let mut verifier = batch::Verifier::new();
+        batch.iter().for_each(|claim| verifier.queue((claim.0.into(), claim.1.into(), &claim.2)));
+        verifier.verify(rand::rng()).is_ok()
+    };
+    for verifier in VectorVerifier::list_supported().map(Some).chain([None]) {
+        print!("{}", verifier.map_or("ed25519-zebra".into(), |verifier| format!("{verifier:?}")));
+        for batch_size in [1, 2, 4, 8, 32, 200, 600, 4_096] {
             let mut costs = [(); REPEAT_COUNT].map(|()| {
                 let (start_time, claims) = (Instant::now(), &claims[..CLAIM_COUNT.min(32 * batch_size)]);
                 for batch in claims.chunks(batch_size) {
-                    assert!(verifier.verify_claims(batch.iter().map(|claim| (&claim.0, &claim.1, &claim.2))));
+                    let claims = batch.iter().map(|claim| (&claim.0, &claim.1, &claim.2));
+                    assert!(
+                        verifier.map_or_else(|| verify_with_library(batch), |verifier| verifier.verify_claims(claims))
+                    );
                 }
                 start_time.elapsed().as_secs_f64() * 1e6 / claims.len() as f64
             });

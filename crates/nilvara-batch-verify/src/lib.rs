@@ -7,15 +7,17 @@
 #![allow(clippy::needless_range_loop)]
 
 #[macro_use]
+mod field;
+#[macro_use]
 mod multiscalar;
 #[macro_use]
 mod point;
 #[cfg(test)]
 #[macro_use]
 mod tests;
-mod avx2_field;
+mod avx2_words;
 mod challenge;
-mod ifma_field;
+mod ifma_words;
 mod root_cache;
 mod wide_sum;
 
@@ -48,14 +50,15 @@ type Term = (Scalar, [u8; 32]);
 /// A public key, a signature and a message.
 pub type Claim<'a> = (&'a [u8; 32], &'a [u8; 64], &'a [u8; 32]);
 
-/// Compiles the curve arithmetic on one field module. A macro, because `target_feature` cannot be generic.
+/// Compiles the field and curve arithmetic on one module of words. A macro, because `target_feature` cannot be generic.
 macro_rules! define_backend {
-    ($name:ident, $field:ident, $features:literal) => {
+    ($name:ident, $words:ident, $features:literal) => {
         mod $name {
             use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 
-            use crate::{multiscalar::*, point::*, $field::*, *};
+            use crate::{field::*, multiscalar::*, point::*, $words::*, *};
 
+            define_field!($features);
             define_points!($features);
             define_multiscalar!($features);
             #[cfg(test)]
@@ -64,8 +67,8 @@ macro_rules! define_backend {
     };
 }
 
-define_backend!(ifma, ifma_field, "avx512dq,avx512ifma");
-define_backend!(avx2, avx2_field, "avx2");
+define_backend!(ifma, ifma_words, "avx512dq,avx512ifma");
+define_backend!(avx2, avx2_words, "avx2,fma");
 
 #[derive(Clone, Copy, Debug)]
 enum Backend {
@@ -81,15 +84,16 @@ impl VectorVerifier {
     /// Yields the verifiers that this processor can run, fastest first.
     pub fn list_supported() -> impl Iterator<Item = Self> {
         let has_ifma = is_x86_feature_detected!("avx512dq") && is_x86_feature_detected!("avx512ifma");
-        let backends = [has_ifma.then_some(Backend::Ifma), is_x86_feature_detected!("avx2").then_some(Backend::Avx2)];
+        let has_avx2 = is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma");
+        let backends = [has_ifma.then_some(Backend::Ifma), has_avx2.then_some(Backend::Avx2)];
         backends.into_iter().flatten().map(Self)
     }
 
     /// A smaller batch does not repay the fixed cost of the doublings.
     pub fn get_min_batch_size(self) -> usize {
         match self.0 {
-            Backend::Ifma => 8,
-            Backend::Avx2 => 32,
+            Backend::Ifma => 3,
+            Backend::Avx2 => 12,
         }
     }
 

@@ -13,7 +13,8 @@ const MAX_MAGNITUDE: usize = 128;
 /// A step prefetches the points of the step that follows this many later.
 pub const PREFETCH_DISTANCE: usize = 2;
 
-/// The widths of the windows of a lane, most significant first. They sum to [`LANE_BITS`], and each is 2 to 8.
+/// The widths of the windows of a lane, most significant first. They do not ascend, they sum to [`LANE_BITS`], and each is
+/// 2 to 8.
 pub type WindowWidths = &'static [usize];
 
 /// Each layout with the lowest term count at which it needs the fewest multiplications.
@@ -151,7 +152,7 @@ macro_rules! define_multiscalar {
         /// Returns, per lane, the sum of each point times its digit in `schedule`. Overwrites `partial_sums`, which has one
         /// entry per magnitude.
         #[target_feature(enable = $features)]
-        fn sum_window(points: &[PackedPoint], schedule: &Schedule, partial_sums: &mut [PointVector]) -> PointVector {
+        fn sum_window(points: &[PackedPoint], schedule: &Schedule, partial_sums: &mut [StoredPoints]) -> PointVector {
             let (mut sum, mut step_index) = (PointVector::create_identity(), 0);
             for &(step_count, sum_index, lane) in &schedule.partial_sums {
                 while step_index < step_count as usize {
@@ -161,11 +162,11 @@ macro_rules! define_multiscalar {
                     sum.add_packed(points, &schedule.steps[step_index]);
                     step_index += 1;
                 }
-                partial_sums[usize::from(sum_index)].copy_lanes(1 << lane, &sum);
+                sum.store_lane(lane.into(), &mut partial_sums[usize::from(sum_index)]);
             }
-            sum = partial_sums[0];
+            let mut sum = PointVector::from_stored(&partial_sums[0]);
             for partial_sum in &partial_sums[1..] {
-                sum.add_assign(partial_sum);
+                sum.add_assign(&PointVector::from_stored(partial_sum));
             }
             sum
         }
@@ -177,7 +178,8 @@ macro_rules! define_multiscalar {
             let Some(points) = decompress_points(terms, key_count) else { return false };
             let halves = split_scalars(terms.iter().map(|term| &term.0), layouts);
             let (mut sum, mut schedule) = (PointVector::create_identity(), Schedule::default());
-            let (mut partial_sums, mut previous_exponent) = (Vec::new(), None);
+            let max_width = layouts[0][0].max(layouts[1][0]);
+            let (mut partial_sums, mut previous_exponent) = (vec![StoredPoints::default(); 1 << (max_width - 1)], None);
             for half_index in [1, 0] {
                 let mut shift = LANE_BITS;
                 for &width in layouts[half_index] {
@@ -187,8 +189,7 @@ macro_rules! define_multiscalar {
                         sum.double_repeatedly(previous_exponent - exponent);
                     }
                     schedule.sort_digits(&halves[half_index], shift, width);
-                    partial_sums.resize(1 << (width - 1), sum);
-                    sum.add_assign(&sum_window(&points, &schedule, &mut partial_sums));
+                    sum.add_assign(&sum_window(&points, &schedule, &mut partial_sums[..1 << (width - 1)]));
                 }
             }
             // Accumulates lane `i` times 2^(16 i) in lane 0.

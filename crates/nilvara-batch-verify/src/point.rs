@@ -1,12 +1,17 @@
 //! Eight independent points of the curve -x² + y² = 1 + d x² y².
 
-use crate::{LANE_COUNT, LaneBytes, Term};
+use crate::{LANE_COUNT, LaneBytes, Term, field::LIMB_COUNT};
 
 /// -121665 / 121666.
 pub const CURVE_D: [u64; 4] = [0x75eb4dca135978a3, 0x00700a4d4141d8ab, 0x8cc740797779e898, 0x52036cee2b6ffe73];
 pub const SQRT_MINUS_ONE: [u64; 4] = [0xc4ee1b274a0ea0b0, 0x2f431806ad2fe478, 0x2b4d00993dfbd7a7, 0x2b8324804fc1df0b];
 /// 2^-1.
 pub const ONE_HALF: [u64; 4] = [0xfffffffffffffff7, u64::MAX, u64::MAX, 0x3fffffffffffffff];
+
+/// The four coordinates of one point per lane.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+pub struct StoredPoints(pub [[[u64; LANE_COUNT]; LIMB_COUNT]; 4]);
 
 /// Returns the compressed points of `terms`. Unused lanes repeat the first.
 pub fn list_encodings<const VECTOR_COUNT: usize>(terms: &[Term]) -> [LaneBytes; VECTOR_COUNT] {
@@ -22,65 +27,15 @@ macro_rules! define_points {
         /// One point with z = 1, as the limbs of (y - x) / 2, (y + x) / 2 and d x y, and padding. It fills two cache lines.
         #[derive(Clone, Copy)]
         #[repr(align(64))]
-        struct PackedPoint([Register; PACKED_LENGTH]);
+        struct PackedPoint([Words; PACKED_LENGTH]);
 
         impl PackedPoint {
             #[inline]
             #[target_feature(enable = $features)]
             fn prefetch_limbs(&self) {
-                for index in [0, PACKED_LENGTH / 2] {
+                for index in 0..PACKED_LENGTH {
                     _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(&self.0[index]).cast());
                 }
-            }
-        }
-
-        impl FieldVector {
-            /// Returns the 64-bit words of each lane, least significant first.
-            #[target_feature(enable = $features)]
-            fn to_words(self) -> [[u64; 4]; LANE_COUNT] {
-                let (canonical, mut lanes) = (self.to_canonical(), [[0; 5]; LANE_COUNT]);
-                for index in 0..LIMB_COUNT {
-                    let offset = get_limb_offset(index);
-                    for lane in 0..LANE_COUNT {
-                        let bits = u128::from(canonical.get_limb(index, lane)) << (offset % 64);
-                        lanes[lane][offset / 64] |= bits as u64;
-                        lanes[lane][offset / 64 + 1] |= (bits >> 64) as u64;
-                    }
-                }
-                lanes.map(|[words @ .., _]| words)
-            }
-
-            #[inline]
-            #[target_feature(enable = $features)]
-            fn from_integer(value: u64) -> Self {
-                Self::from_constant([value, 0, 0, 0])
-            }
-
-            #[inline]
-            #[target_feature(enable = $features)]
-            fn square(mut self) -> Self {
-                self.square_in_place();
-                self
-            }
-
-            #[inline]
-            #[target_feature(enable = $features)]
-            fn mul(&self, other: &Self) -> Self {
-                self.compute_product(other).to_factor()
-            }
-
-            /// Takes the lanes in `mask` from `other`.
-            #[inline]
-            #[target_feature(enable = $features)]
-            fn blend_lanes(mut self, mask: LaneMask, other: &Self) -> Self {
-                blend_limbs(&mut self.0, mask, &other.0);
-                self
-            }
-
-            #[inline]
-            #[target_feature(enable = $features)]
-            fn neg(&self) -> Self {
-                Self::from_integer(0).sub(self)
             }
         }
 
@@ -96,7 +51,7 @@ macro_rules! define_points {
             let mut values = *values;
             for _ in 0..count {
                 for index in 0..INTERLEAVED_COUNT {
-                    values[index].square_in_place();
+                    values[index] = values[index].square();
                 }
             }
             for index in 0..INTERLEAVED_COUNT {
@@ -185,14 +140,27 @@ macro_rules! define_points {
                 Self { x: zero, y: one, z: one, t: zero }
             }
 
-            /// Takes the lanes in `mask` from `other`.
             #[inline]
             #[target_feature(enable = $features)]
-            fn copy_lanes(&mut self, mask: LaneMask, other: &Self) {
-                blend_limbs(&mut self.x.0, mask, &other.x.0);
-                blend_limbs(&mut self.y.0, mask, &other.y.0);
-                blend_limbs(&mut self.z.0, mask, &other.z.0);
-                blend_limbs(&mut self.t.0, mask, &other.t.0);
+            fn from_stored(StoredPoints(words): &StoredPoints) -> Self {
+                let mut points = Self::create_identity();
+                for index in 0..LIMB_COUNT {
+                    (points.x.0[index], points.y.0[index]) = (load_words(words[0][index]), load_words(words[1][index]));
+                    (points.z.0[index], points.t.0[index]) = (load_words(words[2][index]), load_words(words[3][index]));
+                }
+                points
+            }
+
+            /// Copies single words, because a masked store is slow on AMD processors without AVX-512.
+            #[inline]
+            #[target_feature(enable = $features)]
+            fn store_lane(&self, lane: usize, StoredPoints(words): &mut StoredPoints) {
+                for index in 0..LIMB_COUNT {
+                    words[0][index][lane] = store_words(self.x.0[index])[lane];
+                    words[1][index][lane] = store_words(self.y.0[index])[lane];
+                    words[2][index][lane] = store_words(self.z.0[index])[lane];
+                    words[3][index][lane] = store_words(self.t.0[index])[lane];
+                }
             }
 
             /// The last step of addition and doubling.
@@ -259,7 +227,13 @@ macro_rules! define_points {
             #[target_feature(enable = $features)]
             fn swap_lanes(mut self, distance: usize) -> Self {
                 for coordinate in [&mut self.x, &mut self.y, &mut self.z, &mut self.t] {
-                    swap_limb_lanes(&mut coordinate.0, distance);
+                    for limb in &mut coordinate.0 {
+                        let (words, mut swapped) = (store_words(*limb), [0; LANE_COUNT]);
+                        for lane in 0..LANE_COUNT {
+                            swapped[lane] = words[lane ^ distance];
+                        }
+                        *limb = load_words(swapped);
+                    }
                 }
                 self
             }

@@ -30,34 +30,33 @@ macro_rules! define_field_check {
         use rand::seq::IndexedRandom;
         use rand_chacha::ChaCha8Rng;
 
-        fn get_radix(index: usize) -> u64 {
-            1 << (get_limb_offset(index + 1) - get_limb_offset(index))
-        }
+        const RADIX: u64 = 1 << LIMB_BITS;
+        const FACTOR_BOUND: u64 = RADIX + (1 << 18);
+        const PRODUCT_BOUND: u64 = 1 << 61;
 
-        /// Returns values whose limbs are mostly extreme. `bound_index` selects one of `get_limb_bounds`.
+        /// Returns limbs below `bound` that are mostly extreme. The products of some lie halfway between multiples of the radix.
         #[target_feature(enable = $features)]
-        fn draw_values(rng: &mut ChaCha8Rng, bound_index: usize) -> FieldVector {
-            let mut vector = FieldVector::from_integer(0);
+        fn draw_limbs(rng: &mut ChaCha8Rng, bound: u64) -> [Words; LIMB_COUNT] {
+            let mut limbs = [[0; LANE_COUNT]; LIMB_COUNT];
             for lane in 0..LANE_COUNT {
-                let (common_index, common_share) = (rng.random_range(0..3), *[0.5, 0.9].choose(rng).unwrap());
-                for index in 0..LIMB_COUNT {
-                    let (radix, bound) = (get_radix(index), get_limb_bounds(index)[bound_index]);
-                    let values =
-                        [0, radix - 1, bound - 1, 1, radix - 20, radix - 19, radix, rng.random_range(0..bound)];
-                    let choice = if rng.random_bool(common_share) { common_index } else { rng.random_range(0..8) };
-                    vector.set_limb(index, lane, values[choice]);
+                let (common_index, common_share) = (rng.random_range(0..5), *[0.0, 0.5, 0.9].choose(rng).unwrap());
+                for limb in &mut limbs {
+                    let random = rng.random_range(0..bound);
+                    let values = [0, RADIX - 1, bound - 1, random, RADIX / 2, 1, RADIX - 20, RADIX - 19, RADIX];
+                    let choice = if rng.random_bool(common_share) { common_index } else { rng.random_range(0..9) };
+                    limb[lane] = values[choice];
                 }
             }
-            vector
+            limbs.map(|lanes| load_words(lanes))
         }
 
         #[target_feature(enable = $features)]
-        fn read_lane(vector: FieldVector, lane: usize, get_bound: fn(usize) -> u64) -> BigUint {
+        fn read_lane(limbs: [Words; LIMB_COUNT], lane: usize, bound: u64) -> BigUint {
             let mut value = BigUint::ZERO;
             for index in 0..LIMB_COUNT {
-                let limb = vector.get_limb(index, lane);
-                assert!(limb < get_bound(index));
-                value += BigUint::from(limb) << get_limb_offset(index);
+                let limb = store_words(limbs[index])[lane];
+                assert!(limb < bound);
+                value += BigUint::from(limb) << (LIMB_BITS * index);
             }
             value
         }
@@ -65,19 +64,18 @@ macro_rules! define_field_check {
         #[target_feature(enable = $features)]
         pub fn check_field_operations(rng: &mut ChaCha8Rng) {
             let modulus: BigUint = (BigUint::from(1_u8) << 255) - 19_u8;
-            let (left, right) = (draw_values(rng, 0), draw_values(rng, 0));
-            let (left_product, right_product) = (Product(draw_values(rng, 1).0), Product(draw_values(rng, 1).0));
+            let [left, right] = [(); 2].map(|()| FieldVector(draw_limbs(rng, FACTOR_BOUND)));
+            let [left_product, right_product] = [(); 2].map(|()| Product(draw_limbs(rng, PRODUCT_BOUND)));
             for lane in 0..LANE_COUNT {
-                let read_factor = |vector| read_lane(vector, lane, |index| get_limb_bounds(index)[0]);
-                let read_product =
-                    |Product(limbs)| read_lane(FieldVector(limbs), lane, |index| get_limb_bounds(index)[1]);
+                let read_factor = |FieldVector(limbs)| read_lane(limbs, lane, FACTOR_BOUND);
+                let read_product = |Product(limbs)| read_lane(limbs, lane, PRODUCT_BOUND);
                 let (a, b) = (&read_factor(left), &read_factor(right));
                 let (c, d) = (&read_product(left_product), &read_product(right_product));
                 assert_eq!(read_product(left.compute_product(&right)) % &modulus, a * b % &modulus);
                 for (actual, expected) in [
                     (left, a.clone()),
                     (left.add(&right), a + b),
-                    (left.sub(&right), a + &modulus * 4_u8 - b),
+                    (left.sub(&right), a + &modulus * 2_u8 - b),
                     (left.mul(&right), a * b),
                     (left.square(), a * a),
                     (left_product.to_factor(), c.clone()),
@@ -86,7 +84,9 @@ macro_rules! define_field_check {
                 ] {
                     let expected = expected % &modulus;
                     assert_eq!(read_factor(actual) % &modulus, expected);
-                    assert_eq!(read_lane(actual.to_canonical(), lane, get_radix), expected);
+                    assert_eq!(read_lane(actual.to_canonical().0, lane, RADIX), expected);
+                    let words = actual.to_words()[lane].map(u64::to_le_bytes);
+                    assert_eq!(BigUint::from_bytes_le(words.as_flattened()), expected);
                     assert_eq!(actual.find_zero_lanes() >> lane & 1 == 1, expected == BigUint::ZERO);
                     assert_eq!(actual.find_odd_lanes() >> lane & 1 == 1, expected.bit(0));
                 }
