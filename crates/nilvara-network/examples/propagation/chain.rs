@@ -7,18 +7,23 @@ use std::{
 };
 
 use foldhash::{HashMap, HashSet};
-use nilvara_network::{Command, Event};
+use nilvara_network::{Command, Event, Priority};
 use nilvara_types::{
-    Attestation, BlockBody, Certificate, ConsensusMessage, Hash, Phase, Signature, SignerIndex, Statement, Transaction,
+    Attestation, Block, BlockBody, Certificate, ConsensusMessage, Hash, Payload, PeerId, Phase, Signature, SignerIndex,
+    Statement, Transaction,
 };
 
 use crate::{
+    processor::Processor,
     fixtures::{create_attestation, create_block},
-    recorder::{Kind, Recorder},
+    recorder::{Kind, Recorder, get_transaction_key},
 };
 
 #[derive(Default)]
 pub struct Signer {
+    /// Only such a node keeps a mempool.
+    pub is_leader: bool,
+    pub processor: Processor,
     /// In order of arrival.
     pub mempool: VecDeque<(Duration, Transaction)>,
     /// The witness hashes of the transactions that entered here.
@@ -35,18 +40,82 @@ pub struct Chain {
     pub signers: Vec<Signer>,
     pub recorder: Recorder,
     pub height: u64,
+    pub priority: Priority,
     /// By witness hash.
     pub inclusion_heights: HashMap<Hash, u64>,
     /// Each with the index of the node that issues it.
     pub commands: Vec<(usize, Command)>,
     block_heights: HashMap<Hash, u64>,
+    /// By height, starting at 1.
+    payloads: Vec<Payload>,
+    /// By the time at which a node's processor finishes each, and then by creation.
+    tasks: BTreeMap<(Duration, u64), (usize, Task)>,
+    task_count: u64,
+}
+
+enum Task {
+    Verify(Vec<(PeerId, ConsensusMessage)>),
+    Admit(Option<PeerId>, Vec<Transaction>),
+    Propose(Arc<Block>),
+    Prepare(u64),
 }
 
 impl Chain {
-    pub fn new(recorder: Recorder) -> Self {
+    pub fn new(recorder: Recorder, priority: Priority) -> Self {
         let signers = recorder.is_measured.iter().map(|_| Signer::default()).collect();
-        let (height, inclusion_heights, commands, block_heights) = Default::default();
-        Self { signers, recorder, height, inclusion_heights, commands, block_heights }
+        let (height, inclusion_heights, commands, block_heights, payloads, tasks, task_count) = Default::default();
+        Self { signers, recorder, height, priority, inclusion_heights, commands, block_heights, payloads, tasks, task_count }
+    }
+
+    fn schedule_task(&mut self, end_time: Duration, node_index: usize, task: Task) {
+        self.task_count += 1;
+        self.tasks.insert((end_time, self.task_count), (node_index, task));
+    }
+
+    /// `source` is `None` for a client.
+    pub fn submit_transactions(&mut self, now: Duration, node_index: usize, source: Option<PeerId>, transactions: Vec<Transaction>) {
+        let end_time = self.signers[node_index].processor.schedule_admission(now, transactions.len());
+        self.schedule_task(end_time, node_index, Task::Admit(source, transactions));
+    }
+
+    /// Finishes the tasks that end by `now`.
+    pub fn finish_tasks(&mut self, now: Duration) {
+        while let Some(entry) = self.tasks.first_entry().filter(|entry| entry.key().0 <= now) {
+            match entry.remove() {
+                (node_index, Task::Verify(messages)) => {
+                    messages.into_iter().for_each(|(peer, message)| self.relay_message(now, node_index, peer, message));
+                }
+                (node_index, Task::Admit(source, transactions)) => {
+                    transactions.iter().for_each(|transaction| self.add_transaction(now, node_index, transaction));
+                    let priority = self.priority;
+                    self.commands.push((node_index, Command::PublishTransactions { transactions, source, priority }));
+                }
+                (leader, Task::Propose(block)) => {
+                    for kind in [Kind::Block, Kind::Payload, Kind::Signed, Kind::Prepared, Kind::Committed] {
+                        self.recorder.record_creation(now, (kind, block.height()));
+                    }
+                    let payload = self.payloads[block.height() as usize - 1].clone();
+                    self.commands.push((leader, Command::PublishPayload { block: block.clone(), payload }));
+                    self.recorder.record_arrival(now, leader, (Kind::Payload, block.height()));
+                    self.schedule_task(now, leader, Task::Prepare(block.height()));
+                    self.broadcast_message(now, leader, ConsensusMessage::Block(block));
+                }
+                (node_index, Task::Prepare(height)) => {
+                    self.recorder.record_arrival(now, node_index, (Kind::Signed, height));
+                    self.sign_statement(now, node_index, height, Phase::Prepare);
+                }
+            }
+        }
+    }
+
+    fn relay_message(&mut self, now: Duration, node_index: usize, peer: PeerId, message: ConsensusMessage) {
+        self.handle_message(now, node_index, &message);
+        if let ConsensusMessage::Block(block) = &message {
+            self.commands.push((node_index, Command::FetchPayload { block: block.clone(), source: Some(peer) }));
+        }
+        if !matches!(message, ConsensusMessage::Certificate(_)) {
+            self.commands.push((node_index, Command::Broadcast { message, source: Some(peer) }));
+        }
     }
 
     pub fn broadcast_message(&mut self, now: Duration, node_index: usize, message: ConsensusMessage) {
@@ -86,35 +155,38 @@ impl Chain {
         }
         let block = create_block(self.height, body, &transactions);
         self.block_heights.insert(block.hash(), self.height);
-        for kind in [Kind::Block, Kind::Payload, Kind::Prepared, Kind::Committed] {
-            self.recorder.record_creation(now, (kind, self.height));
-        }
-        let payload = Arc::new(transactions);
-        self.commands.push((leader, Command::PublishPayload { block: block.clone(), payload: payload.clone() }));
-        self.broadcast_message(now, leader, ConsensusMessage::Block(block.clone()));
-        self.handle_event(now, leader, &Event::PayloadComplete { block: block.hash(), payload });
+        let end_time = self.signers[leader].processor.schedule_execution(now, transactions.len());
+        self.payloads.push(Arc::new(transactions));
+        self.schedule_task(end_time, leader, Task::Propose(block));
     }
 
     pub fn handle_event(&mut self, now: Duration, node_index: usize, event: &Event) {
         match event {
             Event::Messages(messages) => {
-                messages.iter().for_each(|(_, message)| self.handle_message(now, node_index, message))
+                let end_time = self.signers[node_index].processor.schedule_verification(now, messages.len());
+                self.schedule_task(end_time, node_index, Task::Verify(messages.clone()));
             }
-            Event::Transactions { transactions, .. } | Event::PayloadChunk { transactions, .. } => {
-                transactions.iter().for_each(|transaction| self.add_transaction(now, node_index, transaction));
+            Event::Transactions { source, transactions } => {
+                self.submit_transactions(now, node_index, Some(*source), transactions.clone());
             }
-            Event::PayloadComplete { block, .. } => {
+            Event::PayloadComplete { block, payload } => {
                 let height = self.block_heights[block];
                 self.recorder.record_arrival(now, node_index, (Kind::Payload, height));
-                self.sign_statement(now, node_index, height, Phase::Prepare);
+                let processor = &mut self.signers[node_index].processor;
+                let end_time = processor.schedule_execution(now, payload.len()) + processor.compute_fsync_time(payload.len());
+                self.schedule_task(end_time, node_index, Task::Prepare(height));
             }
             _ => {}
         }
     }
 
-    pub fn add_transaction(&mut self, now: Duration, node_index: usize, transaction: &Transaction) {
-        self.recorder.record_arrival(now, node_index, (Kind::Transaction, transaction.witness_hash().get_prefix()));
-        self.signers[node_index].mempool.push_back((now, transaction.clone()));
+    fn add_transaction(&mut self, now: Duration, node_index: usize, transaction: &Transaction) {
+        if let Some(key) = get_transaction_key(transaction) {
+            self.recorder.record_arrival(now, node_index, key);
+        }
+        if self.signers[node_index].is_leader {
+            self.signers[node_index].mempool.push_back((now, transaction.clone()));
+        }
     }
 
     fn sign_statement(&mut self, now: Duration, node_index: usize, height: u64, phase: Phase) {
@@ -157,6 +229,10 @@ impl Chain {
         let message = ConsensusMessage::Certificate(signer.build_certificate(statement).unwrap());
         self.commands.push((node_index, Command::Broadcast { message, source: None }));
         if statement.phase == Phase::Commit {
+            if let Some(payload) = statement.height.checked_sub(1).map(|index| self.payloads[index as usize].clone()) {
+                signer.processor.schedule_execution(now, payload.len() / 2);
+                self.commands.push((node_index, Command::ReleaseTransactions(payload)));
+            }
             return self.recorder.record_arrival(now, node_index, (Kind::Committed, statement.height));
         }
         signer.prepare_times.insert(statement.height, now);

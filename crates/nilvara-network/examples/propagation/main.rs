@@ -3,6 +3,7 @@
 mod chain;
 #[path = "../../tests/support/fixtures.rs"]
 mod fixtures;
+mod processor;
 mod recorder;
 #[path = "../../tests/support/simulation.rs"]
 mod simulation;
@@ -12,35 +13,43 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use chain::Chain;
 use clap::{Parser, ValueEnum};
 use fixtures::{create_transaction, create_vote};
-use nilvara_network::{BlockFrame, Command, ControlFrame, Frame, POLL_INTERVAL, PayloadFrame, Priority};
+use nilvara_network::{BlockFrame, ControlFrame, Frame, POLL_INTERVAL, PayloadFrame, Priority};
 use nilvara_types::{BlockBody, ConsensusMessage, Hash, Heartbeat, Signature, Vote};
 use rand::{
     RngExt,
     seq::{IndexedRandom, SliceRandom},
 };
-use recorder::{Kind, Recorder, print_latencies};
+use processor::Processor;
+use recorder::{Kind, Recorder, format_latencies, get_transaction_key};
 use simulation::Simulation;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Those of `scripts/measure_latency.py`.
+const ROUND_TRIP_MS: [[u64; 4]; 4] = [[30, 58, 104, 198], [58, 30, 132, 208], [104, 132, 30, 278], [198, 208, 278, 30]];
+/// Only this many nodes lead, because a mempool per node would take most of the simulation's time.
+const LEADER_COUNT: usize = 24;
 const DISCOVERY_TIME: Duration = Duration::from_secs(20);
-const WARM_UP_SECONDS: u64 = 6;
 const BROKER_COUNT: u64 = 300;
 const VOTE_RATE: f64 = 512.0;
 /// Per node.
 const HEARTBEAT_RATE: f64 = 0.25;
-/// The time from a leader's prepare certificate to its proposal, in which the votes are mined and spread.
-const VOTING_TIME: Duration = Duration::from_millis(450);
 /// A leader has received the votes of this age.
 const MIN_VOTE_AGE: Duration = Duration::from_millis(300);
 
-#[derive(Clone, Copy, ValueEnum)]
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Fault {
     /// Sends nothing but pings.
     Silent,
     /// Announces, but sends no vote, signature, certificate, transaction, key or chunk.
     Withhold,
+    /// The first region loses power, whatever `faulty_share` is.
+    Region,
 }
 
 #[derive(Parser)]
+#[command(args_override_self = true)]
 struct Options {
     #[arg(long, default_value_t = 800)]
     nodes: usize,
@@ -49,11 +58,31 @@ struct Options {
     /// The measured time.
     #[arg(long, default_value_t = 8)]
     seconds: u64,
+    #[arg(long, default_value_t = 6)]
+    warm_up_seconds: u64,
     /// The time for which the load continues unmeasured.
     #[arg(long, default_value_t = 4)]
     drain_seconds: u64,
     #[arg(long, default_value_t = 4000.0)]
     transaction_rate: f64,
+    /// The share of the transactions that enter at one node, beside those of its brokers.
+    #[arg(long, default_value_t = 0.0)]
+    busiest_share: f64,
+    /// Gives all transactions the priority of excess ones.
+    #[arg(long)]
+    excess: bool,
+    /// Multiplies the times of the model in `processor.rs`. At 1, it resembles four nodes per VM of 8 cores.
+    #[arg(long, default_value_t = 0.0)]
+    cpu_factor: f64,
+    /// The share of nodes whose processor is 2.5 times slower.
+    #[arg(long, default_value_t = 0.1)]
+    slow_cpu_share: f64,
+    /// Whether admissions wait for the execution of blocks.
+    #[arg(long)]
+    blocking_execution: bool,
+    /// The time from a leader's prepare certificate to the start of its build.
+    #[arg(long, default_value_t = 0)]
+    proposal_delay_ms: u64,
     /// The time at the start of the measurement in which the `burst` options apply.
     #[arg(long, default_value_t = 0)]
     burst_seconds: u64,
@@ -73,7 +102,7 @@ struct Options {
     slow_share: f64,
     #[arg(long, default_value_t = 15.0)]
     slow_megabits: f64,
-    #[arg(long, default_value_t = 20_000)]
+    #[arg(long, default_value_t = 100_000)]
     max_block_transactions: usize,
     /// A leader proposes the transactions that it has held for this long.
     #[arg(long, default_value_t = 0)]
@@ -81,11 +110,13 @@ struct Options {
     /// Adds this many unpublished transactions to the first measured block.
     #[arg(long, default_value_t = 0)]
     cold_transactions: u64,
-    /// The share of nodes that turn faulty when the measurement starts.
+    /// The share of nodes that turn faulty `fault_second` seconds into the measurement.
     #[arg(long, default_value_t = 0.0)]
     faulty_share: f64,
     #[arg(long, value_enum, default_value_t = Fault::Silent)]
     fault: Fault,
+    #[arg(long, default_value_t = 0)]
+    fault_second: u64,
     /// A line of the `[network]` table, such as `vote_gossip = "tree"`.
     #[arg(long)]
     set: Vec<String>,
@@ -96,6 +127,7 @@ struct Workload {
     simulation: Simulation,
     chain: Chain,
     honest_nodes: Vec<usize>,
+    leaders: Vec<usize>,
     leader: usize,
     /// The votes that no block contains, with their creation times.
     votes: VecDeque<(Duration, Vote)>,
@@ -149,25 +181,24 @@ impl Workload {
     fn submit_transaction(&mut self) {
         let (now, rng) = (self.simulation.now, &mut self.simulation.rng);
         let broker = ((BROKER_COUNT + 1) as f64).powf(rng.random()) as usize - 1;
-        let node_index = self.honest_nodes[(2 * broker + rng.random_range(0..2)) % self.honest_nodes.len()];
+        let rank = if rng.random_bool(self.options.busiest_share) { 0 } else { 2 * broker + rng.random_range(0..2) };
+        let node_index = self.honest_nodes[rank % self.honest_nodes.len()];
         self.item_count += 1;
         let transaction = create_transaction(self.item_count, self.item_count, 1);
-        self.chain.recorder.record_creation(now, (Kind::Transaction, transaction.witness_hash().get_prefix()));
+        if let Some(key) = get_transaction_key(&transaction) {
+            self.chain.recorder.record_creation(now, key);
+        }
         if self.chain.recorder.is_measuring {
             self.submissions.push((now, node_index, transaction.witness_hash()));
         }
         self.chain.signers[node_index].local_hashes.insert(transaction.witness_hash());
-        self.chain.add_transaction(now, node_index, &transaction);
-        self.chain.commands.push((
-            node_index,
-            Command::PublishTransactions { transactions: vec![transaction], source: None, priority: Priority::Excess },
-        ));
+        self.chain.submit_transactions(now, node_index, None, vec![transaction]);
     }
 
     fn propose_block_if_due(&mut self) {
         let (now, chain) = (self.simulation.now, &mut self.chain);
         let prepare_time = chain.signers[self.leader].prepare_times.get(&chain.height);
-        if chain.height > 0 && prepare_time.is_none_or(|&time| now < time + VOTING_TIME) {
+        if chain.height > 0 && prepare_time.is_none_or(|&time| now < time + Duration::from_millis(self.options.proposal_delay_ms)) {
             return;
         }
         let cold_count =
@@ -180,7 +211,7 @@ impl Workload {
         chain.signers[self.leader].backlog = self.simulation.nodes[self.leader].protocol.get_backlog();
         let min_age = Duration::from_millis(self.options.min_transaction_age_ms);
         chain.propose_block(now, self.leader, body, min_age, self.options.max_block_transactions + cold_count as usize);
-        self.leader = self.choose_honest_node();
+        self.leader = self.leaders[self.chain.height as usize % self.leaders.len()];
     }
 
     fn run_load(&mut self, seconds: u64, is_burst: bool) {
@@ -197,6 +228,13 @@ impl Workload {
             (0..self.draw_count(HEARTBEAT_RATE * self.honest_nodes.len() as f64)).for_each(|_| self.submit_heartbeat());
             (0..self.draw_count(transaction_rate)).for_each(|_| self.submit_transaction());
             self.propose_block_if_due();
+            let now = self.simulation.now;
+            self.chain.finish_tasks(now + POLL_INTERVAL);
+            for (node, signer) in self.simulation.nodes.iter_mut().zip(&mut self.chain.signers) {
+                if node.resume_time <= now {
+                    node.resume_time = now + signer.processor.draw_preemption_time(transaction_rate);
+                }
+            }
             for (node_index, command) in self.chain.commands.drain(..) {
                 self.simulation.nodes[node_index].protocol.handle_command(command);
             }
@@ -234,7 +272,7 @@ impl Workload {
         for (name, is_measured) in [("Submit to prepared", true), ("The same at slow nodes", false)] {
             let submissions =
                 self.submissions.iter().filter(|entry| self.chain.recorder.is_measured[entry.1] == is_measured);
-            print_latencies(name, submissions.map(compute_latency));
+            println!("{name}: {}", format_latencies(submissions.map(compute_latency)));
         }
         let mut intervals = vec![(0, 0.0); self.options.seconds.div_ceil(10) as usize];
         for submission in &self.submissions {
@@ -259,27 +297,39 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut simulation = Simulation::new(config, options.nodes, options.seed);
     let mut faulty_nodes = Vec::from_iter(0..options.nodes);
     faulty_nodes.shuffle(&mut simulation.rng);
-    let honest_nodes = faulty_nodes.split_off((options.faulty_share * options.nodes as f64) as usize);
+    let honest_nodes: Vec<_> = if options.fault == Fault::Region {
+        faulty_nodes.extract_if(.., |index| *index % 4 != 0).collect()
+    } else {
+        faulty_nodes.split_off((options.faulty_share * options.nodes as f64) as usize)
+    };
     let slow_count = (options.slow_share * options.nodes as f64) as usize;
     let slow_nodes: Vec<_> = honest_nodes.sample(&mut simulation.rng, slow_count).copied().collect();
     let is_measured = (0..options.nodes).map(|index| !faulty_nodes.contains(&index) && !slow_nodes.contains(&index));
-    let chain = Chain::new(Recorder::new(is_measured.collect()));
+    let priority = if options.excess { Priority::Excess } else { Priority::Normal };
+    let mut chain = Chain::new(Recorder::new(is_measured.collect()), priority);
+    let leaders: Vec<_> = honest_nodes.sample(&mut simulation.rng, LEADER_COUNT).copied().collect();
+    for (index, signer) in chain.signers.iter_mut().enumerate() {
+        let factor = options.cpu_factor * if simulation.rng.random_bool(options.slow_cpu_share) { 2.5 } else { 1.0 };
+        signer.processor = Processor::new(factor, options.blocking_execution, simulation.rng.random());
+        signer.is_leader = leaders.contains(&index);
+        // The chain relays instead.
+        simulation.nodes[index].is_silent = true;
+    }
+    simulation.round_trips_ms = ROUND_TRIP_MS;
     simulation.run_for(DISCOVERY_TIME, |_, _, _| {});
 
-    let Options { seconds, burst_seconds, drain_seconds, fault, .. } = options;
-    let (leader, (votes, submissions, item_count)) = (honest_nodes[0], Default::default());
-    let mut workload = Workload { options, simulation, chain, honest_nodes, leader, votes, submissions, item_count };
-    workload.run_load(WARM_UP_SECONDS, false);
-    for index in faulty_nodes {
-        workload.simulation.nodes[index].filter_frame = match fault {
-            Fault::Silent => |frame| matches!(frame, Frame::Control(ControlFrame::Ping(_) | ControlFrame::Pong(_))),
-            Fault::Withhold => remove_bodies,
-        };
-    }
+    let Options { seconds, burst_seconds, drain_seconds, warm_up_seconds, fault, fault_second, .. } = options;
+    let (leader, (votes, submissions, item_count)) = (leaders[0], Default::default());
+    let mut workload = Workload { options, simulation, chain, honest_nodes, leaders, leader, votes, submissions, item_count };
+    workload.run_load(warm_up_seconds, false);
     let (start_time, start_counters) = (workload.simulation.now, workload.list_counters());
     workload.chain.recorder.is_measuring = true;
-    workload.run_load(burst_seconds, true);
-    workload.run_load(seconds.checked_sub(burst_seconds).ok_or("--burst-seconds exceeds --seconds")?, false);
+    for second in 0..seconds {
+        for &index in faulty_nodes.iter().filter(|_| second == fault_second) {
+            start_fault(&mut workload.simulation.nodes[index], fault);
+        }
+        workload.run_load(1, second < burst_seconds);
+    }
     workload.chain.recorder.is_measuring = false;
     let end_counters = workload.list_counters();
     workload.run_load(drain_seconds, false);
@@ -296,6 +346,16 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mean_rate = rates.clone().sum::<f64>() / end_counters.len() as f64;
     println!("Sent with headers: mean {mean_rate:.1} Mbit/s, max {:.1}", rates.fold(0.0, f64::max));
     Ok(())
+}
+
+fn start_fault(node: &mut simulation::Node, fault: Fault) {
+    match fault {
+        Fault::Silent => {
+            node.filter_frame = |frame| matches!(frame, Frame::Control(ControlFrame::Ping(_) | ControlFrame::Pong(_)))
+        }
+        Fault::Withhold => node.filter_frame = remove_bodies,
+        Fault::Region => (node.side, node.resume_time) = (1, Duration::MAX),
+    }
 }
 
 fn remove_bodies(frame: &mut Frame) -> bool {

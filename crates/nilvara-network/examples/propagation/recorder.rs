@@ -1,9 +1,14 @@
-//! Measures how long each item takes to reach 99% of the measured nodes, and what those nodes send.
+//! Measures how long each item takes to reach 50%, 90% and 99% of the measured nodes, and what those nodes send.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use foldhash::HashMap;
 use nilvara_network::{Action, ControlFrame, Frame, PayloadFrame};
+use nilvara_types::Transaction;
+
+const NODE_PERCENTS: [usize; 3] = [50, 90, 99];
+/// One transaction in this many is measured.
+const SAMPLE_INTERVAL: u64 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Kind {
@@ -11,6 +16,8 @@ pub enum Kind {
     Transaction,
     Block,
     Payload,
+    /// From the proposal to the node's own prepare.
+    Signed,
     /// From the proposal to the prepare certificate.
     Prepared,
     /// From the proposal to the commit certificate.
@@ -19,10 +26,16 @@ pub enum Kind {
 
 pub type ItemKey = (Kind, u64);
 
+pub fn get_transaction_key(transaction: &Transaction) -> Option<ItemKey> {
+    let prefix = transaction.witness_hash().get_prefix();
+    prefix.is_multiple_of(SAMPLE_INTERVAL).then_some((Kind::Transaction, prefix))
+}
+
 struct Progress {
     start_time: Duration,
     node_count: usize,
-    latency: Option<Duration>,
+    /// By [`NODE_PERCENTS`].
+    latencies: [Option<Duration>; 3],
 }
 
 #[derive(Default)]
@@ -35,12 +48,12 @@ pub struct Recorder {
     sent_bytes: BTreeMap<&'static str, usize>,
 }
 
-/// Prints the percentiles of `latencies`, of which `None` counts as infinite.
-pub fn print_latencies(name: &str, latencies: impl Iterator<Item = Option<Duration>>) {
+/// Formats the median, the 99th percentile and the mean of `latencies` in milliseconds. `None` counts as infinite.
+pub fn format_latencies(latencies: impl Iterator<Item = Option<Duration>>) -> String {
     let mut values: Vec<_> = latencies.map(|time| time.map_or(f64::INFINITY, |time| time.as_millis() as f64)).collect();
     values.sort_by(f64::total_cmp);
-    let (count, Some(maximum)) = (values.len(), values.last()) else { return };
-    println!("{name}: p50 {} ms, p99 {} ms, max {maximum} ms of {count}", values[count / 2], values[count * 99 / 100]);
+    let [median, tail] = [50, 99].map(|percent| values.get(values.len() * percent / 100).unwrap_or(&f64::NAN));
+    format!("{median:>4} {tail:>4} {:>4.0}", values.iter().sum::<f64>() / values.len() as f64)
 }
 
 impl Recorder {
@@ -54,15 +67,17 @@ impl Recorder {
 
     pub fn record_creation(&mut self, now: Duration, key: ItemKey) {
         if self.is_measuring {
-            self.items.insert(key, Progress { start_time: now, node_count: 0, latency: None });
+            self.items.insert(key, Progress { start_time: now, node_count: 0, latencies: [None; 3] });
         }
     }
 
     pub fn record_arrival(&mut self, now: Duration, node_index: usize, key: ItemKey) {
         let Some(progress) = self.items.get_mut(&key).filter(|_| self.is_measured[node_index]) else { return };
         progress.node_count += 1;
-        if progress.node_count * 100 >= self.measured_count * 99 {
-            progress.latency.get_or_insert(now - progress.start_time);
+        for (latency, percent) in progress.latencies.iter_mut().zip(NODE_PERCENTS) {
+            if progress.node_count * 100 >= self.measured_count * percent {
+                latency.get_or_insert(now - progress.start_time);
+            }
         }
     }
 
@@ -84,9 +99,11 @@ impl Recorder {
     }
 
     pub fn print_report(&self, duration: Duration) {
-        for kind in [Kind::Vote, Kind::Transaction, Kind::Block, Kind::Payload, Kind::Prepared, Kind::Committed] {
-            let items = self.items.iter().filter(|(key, _)| key.0 == kind);
-            print_latencies(&format!("{kind:?}"), items.map(|(_, progress)| progress.latency));
+        println!("The p50, p99 and mean over the items of the time in ms to 50% | 90% | 99% of the nodes");
+        for kind in [Kind::Vote, Kind::Transaction, Kind::Block, Kind::Payload, Kind::Signed, Kind::Prepared, Kind::Committed] {
+            let items = self.items.iter().filter(|(key, _)| key.0 == kind).map(|(_, progress)| progress.latencies);
+            let cells = [0, 1, 2].map(|index| format_latencies(items.clone().map(|latencies| latencies[index])));
+            println!("{:<12} {} of {}", format!("{kind:?}"), cells.join(" | "), items.count());
         }
         let divisor = 1000.0 * self.measured_count as f64 * duration.as_secs_f64();
         let rates = self.sent_bytes.iter().map(|(name, &bytes)| format!("{name} {:.0}", bytes as f64 / divisor));

@@ -50,6 +50,8 @@ pub struct Node {
     pub side: usize,
     /// A silent node stays connected and relays nothing.
     pub is_silent: bool,
+    /// The node's network thread does not run before this time.
+    pub resume_time: Duration,
     /// Alters each frame that the node sends, or drops it by returning `false`.
     pub filter_frame: fn(&mut Frame) -> bool,
     /// The limit of each direction.
@@ -78,6 +80,7 @@ impl Node {
             protocol: Protocol::new(&config, 64 << 20, key, rng.random()),
             side: 0,
             is_silent: false,
+            resume_time: now,
             filter_frame: |_| true,
             key,
             start_time: now,
@@ -99,7 +102,7 @@ impl Node {
     }
 
     fn poll_protocol(&mut self, now: Duration) {
-        if now - self.start_time < self.protocol.get_poll_time() {
+        if now < self.resume_time || now - self.start_time < self.protocol.get_poll_time() {
             return;
         }
         self.protocol.set_time(now - self.start_time);
@@ -163,14 +166,12 @@ pub fn parse_node_index(address: &str) -> usize {
     address.rsplit_once(':').unwrap().1.parse::<usize>().unwrap() - 1
 }
 
-fn get_round_trip(first_index: usize, second_index: usize) -> Duration {
-    Duration::from_millis(ROUND_TRIP_MS[first_index % 4][second_index % 4])
-}
-
 pub struct Simulation {
     pub now: Duration,
     pub nodes: Vec<Node>,
     pub rng: StdRng,
+    /// By region, which is a node's index modulo 4.
+    pub round_trips_ms: [[u64; 4]; 4],
     /// The share of packets that are lost.
     pub loss_share: f64,
     /// Added to the travel time of every frame.
@@ -190,6 +191,7 @@ impl Simulation {
             now,
             nodes,
             rng: StdRng::seed_from_u64(seed),
+            round_trips_ms: ROUND_TRIP_MS,
             loss_share: 0.0,
             extra_delay: Duration::ZERO,
             normal_transactions: HashSet::new(),
@@ -237,6 +239,10 @@ impl Simulation {
         }
     }
 
+    fn get_round_trip(&self, first_index: usize, second_index: usize) -> Duration {
+        Duration::from_millis(self.round_trips_ms[first_index % 4][second_index % 4])
+    }
+
     fn schedule_input(&mut self, index: usize, time: Duration, input: Input) {
         self.input_count += 1;
         self.nodes[index].inbox.insert((time, self.input_count), input);
@@ -258,7 +264,7 @@ impl Simulation {
             });
             let (node_key, address) = (self.nodes[remote].key, Some(format_address(remote)));
             let link = Link { peer, node_key, ip_address: [127, 0, 0, 1].into(), address, is_outbound };
-            self.schedule_input(local, self.now + get_round_trip(index, target) * trip_count / 2, Input::Link(link));
+            self.schedule_input(local, self.now + self.get_round_trip(index, target) * trip_count / 2, Input::Link(link));
         }
     }
 
@@ -269,7 +275,7 @@ impl Simulation {
         let failure_delay = match local.is_open {
             false => return None,
             true if recipient.side != self.nodes[index].side => IDLE_TIMEOUT,
-            true if recipient.key != remote.node_key || !remote.is_open => get_round_trip(index, remote.node_index),
+            true if recipient.key != remote.node_key || !remote.is_open => self.get_round_trip(index, remote.node_index),
             true => return Some(remote.node_index),
         };
         self.link_ends[peer.0 as usize].is_open = false;
@@ -279,9 +285,8 @@ impl Simulation {
 
     fn close_link(&mut self, peer: PeerId) {
         let Some(recipient) = self.find_recipient(peer) else { return };
-        let local = &mut self.link_ends[peer.0 as usize];
-        local.is_open = false;
-        let time = self.now + get_round_trip(local.node_index, recipient) / 2 + POLL_INTERVAL;
+        self.link_ends[peer.0 as usize].is_open = false;
+        let time = self.now + self.get_round_trip(self.link_ends[peer.0 as usize].node_index, recipient) / 2 + POLL_INTERVAL;
         self.schedule_input(recipient, time, Input::Disconnect(PeerId(peer.0 ^ 1)));
     }
 
@@ -302,7 +307,7 @@ impl Simulation {
         node.sent_bytes += byte_count;
         node.uplink_time = node.uplink_time.max(self.now) + node.compute_transmission_time(byte_count);
         self.input_count += 1;
-        let key = (node.uplink_time + self.extra_delay + get_round_trip(index, recipient) / 2, self.input_count);
+        let key = (self.nodes[index].uplink_time + self.extra_delay + self.get_round_trip(index, recipient) / 2, self.input_count);
         self.nodes[recipient].travelling_frames.insert(key, (PeerId(peer.0 ^ 1), frame, byte_count));
     }
 
@@ -315,7 +320,7 @@ impl Simulation {
             let node = &mut self.nodes[index];
             node.downlink_time = node.downlink_time.max(time) + node.compute_transmission_time(byte_count);
             let (mut arrival_time, mut lost_count) = (node.downlink_time, byte_count.div_ceil(PACKET_BYTES));
-            let round_trip = get_round_trip(index, self.link_ends[peer.0 as usize ^ 1].node_index);
+            let round_trip = self.get_round_trip(index, self.link_ends[peer.0 as usize ^ 1].node_index);
             while self.loss_share > 0.0 && lost_count > 0 {
                 lost_count = (0..lost_count).filter(|_| self.rng.random_bool(self.loss_share)).count();
                 arrival_time += (round_trip * 9 / 8 + LOSS_DETECTION_TIME) * u32::from(lost_count > 0);
