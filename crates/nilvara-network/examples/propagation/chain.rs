@@ -102,6 +102,7 @@ impl Chain {
                 }
                 (node_index, Task::Prepare(height)) => {
                     self.recorder.record_arrival(now, node_index, (Kind::Signed, height));
+                    self.recorder.record_creation(now, (Kind::Signature, height << 16 | node_index as u64));
                     self.sign_statement(now, node_index, height, Phase::Prepare);
                 }
             }
@@ -154,6 +155,8 @@ impl Chain {
             {}
         }
         let block = create_block(self.height, body, &transactions);
+        let header = nilvara_types::BlockHeader { timestamp_ms: leader as u64, ..block.header().clone() };
+        let block = Arc::new(Block::new(header, block.body().clone(), block.signature()).unwrap());
         self.block_heights.insert(block.hash(), self.height);
         let end_time = self.signers[leader].processor.schedule_execution(now, transactions.len());
         self.payloads.push(Arc::new(transactions));
@@ -204,6 +207,10 @@ impl Chain {
                 self.recorder.record_arrival(now, node_index, (Kind::Block, block.height()))
             }
             &ConsensusMessage::Attestation(Attestation { statement, signer_index, signature }) => {
+                if statement.phase == Phase::Prepare {
+                    let key = (Kind::Signature, statement.height << 16 | u64::from(signer_index));
+                    self.recorder.record_arrival(now, node_index, key);
+                }
                 self.add_signatures(now, node_index, statement, &[(signer_index, signature)]);
             }
             ConsensusMessage::Certificate(Certificate { statement, signatures }) => {
