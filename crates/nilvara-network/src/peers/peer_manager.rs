@@ -6,6 +6,7 @@
 //! - A peer drawn from a much smaller book is drawn again, which removes the bias towards the first nodes to start.
 //! - A peer is drawn again after about an hour, or after a minute without gossip.
 //! - A few further addresses are tried until `nearby_peer_count` peers have about the shortest round trip.
+//!   Distant peers can all look alike, so a node without a short round trip tries further ones, once.
 //! - The addresses that failed most recently are probed, which rejoins the sides of a partition. One that answers may be
 //!   far behind, so it gets a further link, and displaces another peer only a minute or two later.
 //!
@@ -60,8 +61,10 @@ const MIN_SURPLUS_DURATION: Duration = Duration::from_secs(60);
 const REDRAW_INTERVAL: Duration = Duration::from_millis(200);
 /// A peer with a shorter dial is always nearby.
 const NEARBY_DIAL_DURATION: Duration = Duration::from_millis(100);
-/// The limit on the dials of one search for nearby peers.
+/// The limit on the rounds of dials of one search for nearby peers.
 const MAX_SEARCH_DIALS: usize = 32;
+/// Most dials of a search take long or are refused, so it has this many at a time.
+const CONCURRENT_SEARCH_DIALS: usize = 4;
 /// The mean lifetime of an outbound link. Rotation gives inbound peers to nodes that joined late.
 const LINK_LIFETIME: Duration = Duration::from_secs(3600);
 /// An outbound peer whose last gossip is this much older than that of another peer is replaced.
@@ -115,6 +118,8 @@ pub struct PeerManager {
     /// The dialers that `check_inbound_share` or `admit_trial` has refused once.
     deferred_keys: VecDeque<NodeKey>,
     search_dial_count: usize,
+    /// The rounds in search of a first peer within [`NEARBY_DIAL_DURATION`].
+    first_search_dial_count: usize,
     bootstrap_dial_count: usize,
     bootstrap_time: Duration,
     bootstrap_probe_time: Duration,
@@ -447,6 +452,8 @@ impl PeerManager {
         self.list_regular_peers().count() < self.get_outbound_limit()
             || self.list_regular_peers().any(|(_, peer)| self.needs_redraw(now, peer))
             || self.lacks_nearby_peers() && self.is_nearby(dial_duration)
+            || self.has_only_distant_peers()
+                && self.outbound_peers.values().all(|peer| peer.dial_duration > dial_duration * 3 / 2)
     }
 
     fn needs_redraw(&self, now: Duration, peer: &OutboundPeer) -> bool {
@@ -464,6 +471,12 @@ impl PeerManager {
     fn lacks_nearby_peers(&self) -> bool {
         let nearby_count = self.outbound_peers.values().filter(|peer| self.is_nearby(peer.dial_duration)).count();
         self.is_large_network() && nearby_count < self.config.nearby_peer_count.min(self.config.outbound_peer_count / 2)
+    }
+
+    fn has_only_distant_peers(&self) -> bool {
+        self.is_large_network()
+            && self.config.nearby_peer_count.min(self.config.outbound_peer_count / 2) > 0
+            && self.outbound_peers.values().all(|peer| peer.dial_duration > NEARBY_DIAL_DURATION)
     }
 
     fn activate_link(&mut self, context: &mut Context, link: Link) -> Slot {
@@ -540,9 +553,17 @@ impl PeerManager {
                 && self.book.records.get(*address).is_some_and(|record| record.failure_time.is_none())
         };
         let used_count = self.list_regular_peers().count() + self.dials.iter().filter(is_reserving).count();
-        let is_redrawing = restart_if_due(&mut self.redraw_time, now, REDRAW_INTERVAL)
-            && (self.list_regular_peers().any(|(_, peer)| self.needs_redraw(now, peer)) || self.advance_search());
-        for _ in used_count..self.get_outbound_limit() + usize::from(is_redrawing) {
+        let extra_count = if !restart_if_due(&mut self.redraw_time, now, REDRAW_INTERVAL) {
+            0
+        } else if self.list_regular_peers().any(|(_, peer)| self.needs_redraw(now, peer)) {
+            1
+        } else if self.list_regular_peers().count() < self.get_outbound_limit() {
+            // The fastest of several dials would take a slot that belongs to a random peer.
+            0
+        } else {
+            CONCURRENT_SEARCH_DIALS * usize::from(self.advance_search())
+        };
+        for _ in used_count..self.get_outbound_limit() + extra_count {
             if !self.dial_random_address(context) {
                 break;
             }
@@ -555,7 +576,12 @@ impl PeerManager {
     /// Returns whether the search for nearby peers makes another dial.
     fn advance_search(&mut self) -> bool {
         self.search_dial_count = if self.lacks_nearby_peers() { self.search_dial_count + 1 } else { 0 };
-        (1..=MAX_SEARCH_DIALS).contains(&self.search_dial_count)
+        if (1..=MAX_SEARCH_DIALS).contains(&self.search_dial_count) {
+            return true;
+        }
+        let is_searching = self.has_only_distant_peers() && self.first_search_dial_count < MAX_SEARCH_DIALS;
+        self.first_search_dial_count += usize::from(is_searching);
+        is_searching
     }
 
     fn close_faulty_links(&mut self, context: &mut Context) {

@@ -144,3 +144,14 @@ fn frames_above_the_rate_limit_are_dropped_without_affecting_votes() {
     assert!((1..1000).contains(&protocol.get_statistics().queue_drop_count));
     assert_eq!(count_reached_nodes(&mut simulation), 2);
 }
+
+#[test]
+fn every_node_of_a_large_network_has_an_outbound_peer_in_its_region() {
+    let node_count = 100;
+    let simulation = connect_nodes(NetworkConfig::default(), node_count);
+    for (index, node) in simulation.nodes.iter().enumerate() {
+        let outbound_peers = node.protocol.list_peers().into_iter().filter(|peer| peer.is_outbound);
+        let regions = Vec::from_iter(outbound_peers.map(|peer| parse_node_index(&peer.address.unwrap()) % 4));
+        assert!(regions.contains(&(index % 4)), "node {index} has peers in the regions {regions:?}");
+    }
+}
