@@ -227,6 +227,12 @@ impl Assembly {
         transaction.filter(|_| self.is_verified(index >> self.manifest.chunk_exponent))
     }
 
+    /// Also returns a transaction of an incomplete chunk. A wrong key may have put another one there.
+    pub fn get_matched_transaction(&self, index: usize) -> Option<&Transaction> {
+        let transaction = self.transactions.get(index)?.as_ref();
+        transaction.filter(|_| self.chunks[index >> self.manifest.chunk_exponent] != ChunkState::Mismatched)
+    }
+
     pub fn compute_availability(&self) -> Availability {
         let mut chunks = Bitmap::default();
         for (index, _) in self.chunks.iter().enumerate().filter(|(_, state)| **state == ChunkState::Verified) {

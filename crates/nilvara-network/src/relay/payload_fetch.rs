@@ -2,7 +2,7 @@
 //!
 //! Each chunk is requested from a peer that has verified it, nearest peers first, within a window per peer. A peer with
 //! an overdue request gets no further ones, and its chunks go to other peers. If little is missing, it is also
-//! requested in advance from the peer that sent the manifest, which answers as soon as it can.
+//! requested in advance from the peer that sent the manifest and from one nearby peer, which answer as soon as they can.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -48,6 +48,8 @@ const STARVATION_AGE: Duration = Duration::from_secs(1);
 const MAX_STARVED_AWAITED_COUNT: usize = 128;
 /// A small request is repeated to a nearer peer if that saves at least this time.
 const MIN_HEDGE_GAIN: Duration = Duration::from_millis(20);
+/// A more distant peer is not asked in advance, unless it has sent the manifest.
+const MAX_NEARBY_ROUND_TRIP: Duration = Duration::from_millis(70);
 /// The time without a request in flight after which the next peer is queried. Doubles with each pass over the peers.
 const QUERY_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_QUERY_INTERVAL: Duration = Duration::from_millis(1600);
@@ -95,6 +97,8 @@ pub struct PayloadFetch {
     block: Hash,
     /// The peer that sent the manifest or, before that, the block.
     source: Option<Slot>,
+    /// A further peer that is asked in advance.
+    nearby_slot: Option<Slot>,
     providers: BTreeMap<Slot, Provider>,
     /// The chunks in a random order, so that neighbors download different ones first and then exchange them.
     chunks: Vec<(usize, ChunkTimes)>,
@@ -112,6 +116,7 @@ impl PayloadFetch {
             key_fetch: KeyFetch::default(),
             block,
             source,
+            nearby_slot: None,
             providers: BTreeMap::new(),
             chunks: Vec::new(),
             queried_slots: SlotSet::default(),
@@ -150,6 +155,7 @@ impl PayloadFetch {
         self.queried_slots.remove(slot);
         self.key_fetch.remove_peer(slot);
         self.source.take_if(|source| *source == slot);
+        self.nearby_slot.take_if(|nearby_slot| *nearby_slot == slot);
     }
 
     pub fn handle_chunk(
@@ -233,6 +239,15 @@ impl PayloadFetch {
                 context.estimate_response_time(*slot),
             )
         });
+        if self.nearby_slot.is_none()
+            && !context.is_bandwidth_limited()
+            && self.assembly.as_ref().is_some_and(|assembly| assembly.missed_key_count > 0)
+        {
+            let is_candidate = |slot: &Slot| {
+                Some(*slot) != self.source && context.estimate_response_time(*slot) <= MAX_NEARBY_ROUND_TRIP
+            };
+            self.nearby_slot = slots.iter().copied().find(is_candidate);
+        }
         if !context.is_self_starved() || *awaited_count < MAX_STARVED_AWAITED_COUNT {
             slots.into_iter().for_each(|slot| self.request_chunks(context, slot, &mut request_counts[slot]));
         }
@@ -300,7 +315,10 @@ impl PayloadFetch {
                     self.query_time = self.query_time.max(overdue_time);
                 }
                 *request_count += usize::from(!is_small);
-            } else if !(is_small && self.source == Some(slot) && assembly.has_keys(*chunk_index)) {
+            } else if !(is_small
+                && [self.source, self.nearby_slot].contains(&Some(slot))
+                && assembly.has_keys(*chunk_index))
+            {
                 continue;
             }
             let chunk_request = assembly.build_request(*chunk_index, max_count);

@@ -1,4 +1,4 @@
-//! Relays manifests, and serves the verified chunks of payloads, also while the rest is still being fetched.
+//! Relays manifests, and serves the transactions of payloads, also while the rest is still being fetched.
 
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
@@ -88,7 +88,7 @@ struct PayloadState {
     informed_slots: SlotSet,
     announced_chunk_count: usize,
     next_announcement_time: Duration,
-    /// Requests for chunks that are not verified yet.
+    /// Requests for transactions that the node cannot serve yet.
     requests: Vec<(Slot, ChunkRequest)>,
 }
 
@@ -312,7 +312,7 @@ impl PayloadRelay {
                 }
             }
             state.cache_transactions(context.now, gossip);
-            state.serve_requests(context, block);
+            state.serve_requests(context, gossip, block);
             if let Content::Fetching(fetch) = &mut state.content {
                 fetch.poll(context, &mut request_counts, &mut awaited_count);
             }
@@ -403,15 +403,25 @@ impl PayloadState {
         }
     }
 
-    fn serve_requests(&mut self, context: &mut Context, block: Hash) {
+    /// Neighbors lack different transactions of a chunk, so those that the node has verified need not wait for the chunk's root.
+    fn serve_requests(&mut self, context: &mut Context, gossip: &Gossip<Transaction>, block: Hash) {
+        let is_published = |item: &Transaction| {
+            gossip.cache.get(item.compute_item_id()).is_some_and(|entry| entry.is_published && entry.item == *item)
+        };
         let mut requests = mem::take(&mut self.requests);
         requests.retain(|(slot, request)| {
             if !context.has_open_window(*slot, Priority::Normal) {
                 return true;
             }
+            let has_gap = request.has_gap();
             let get_transaction = |index: usize| match &self.content {
                 Content::Complete(payload) => payload.get(index).cloned(),
-                _ => self.get_assembly()?.get_verified_transaction(index).cloned(),
+                _ => {
+                    let assembly = self.get_assembly()?;
+                    let find_published =
+                        || assembly.get_matched_transaction(index).filter(|item| has_gap && is_published(item));
+                    assembly.get_verified_transaction(index).or_else(find_published).cloned()
+                }
             };
             let Some(transactions) = request.list_indexes().map(get_transaction).collect::<Option<Vec<_>>>() else {
                 return matches!(self.content, Content::Fetching(_));

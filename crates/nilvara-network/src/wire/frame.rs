@@ -124,6 +124,11 @@ pub struct ChunkRequest {
 }
 
 impl ChunkRequest {
+    /// If so, the request is no whole chunk under any manifest, so its sender does not penalize a wrong response.
+    pub fn has_gap(&self) -> bool {
+        self.offsets.iter().zip(0..=u8::MAX).any(|(&offset, expected)| offset != expected)
+    }
+
     pub fn list_indexes(&self) -> impl Iterator<Item = usize> {
         self.offsets.iter().map(|&offset| self.first_index as usize + usize::from(offset))
     }

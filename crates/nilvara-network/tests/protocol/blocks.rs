@@ -398,3 +398,24 @@ fn a_payload_that_two_blocks_share_reaches_the_one_that_remains() {
     };
     assert_eq!(Vec::from_iter(protocol.take_actions().into_iter().filter_map(list_completed)), [second.hash()]);
 }
+
+#[test]
+fn neighbors_exchange_the_verified_transactions_of_a_chunk_that_neither_has_completed() {
+    for is_published in [true, false] {
+        // Nodes 0, 4 and 8 share a region.
+        let (mut simulation, transactions) = (connect_nodes(NetworkConfig::default(), 9), create_transactions(0..100));
+        for node in &mut simulation.nodes {
+            node.filter_frame = |frame| !matches!(frame, Frame::Transactions(_));
+        }
+        simulation.nodes[0].filter_frame =
+            |frame| !matches!(frame, Frame::Payload(_, PayloadFrame::Chunk { .. } | PayloadFrame::Availability(_)));
+        for (node_index, range) in [(4, 0..98), (8, 2..100)] {
+            submit_transactions(&mut simulation, node_index, &transactions[range]);
+            if !is_published {
+                simulation.nodes[node_index].protocol.handle_command(Command::ForgetTransactions(transactions.clone()));
+            }
+        }
+        let trace = propagate_block(&mut simulation, &transactions, SECOND);
+        assert_eq!([4, 8].map(|index| trace.has_payload(index, &transactions)), [is_published; 2]);
+    }
+}
