@@ -22,7 +22,7 @@ use crate::{
         block_relay::BlockRelay, compression::GossipView, payload_owner::PayloadOwner, payload_relay::PayloadRelay,
     },
     requests::Requests,
-    schedule::{Schedule, TRANSFER_TIME},
+    schedule::{Schedule, TRANSFER_TIME, is_economical},
     signatures::SignatureGossip,
     wire::{
         batch::{Item, RECEIVER_TREE},
@@ -306,6 +306,7 @@ impl Protocol {
         let Some(slot) = slot else { return };
         let context = &mut self.context;
         let now = context.now;
+        context.get_peer_mut(slot).last_frame_time = now;
         let limits = &mut context.get_peer_mut(slot).limits;
         if limits.has_too_many_violations || !limits.admit_frame(now, &frame) {
             context.statistics.queue_drop_count += 1;
@@ -381,13 +382,18 @@ impl Protocol {
             self.transactions.redeliver_items(context, slot);
             self.signatures.handle_penalty(context, slot);
         }
+        for slot in context.update_silent_slots().iter() {
+            self.transactions.trees.replace_parent(context, slot);
+            self.signatures.replace_parent(context, slot);
+        }
 
         // A compact block or certificate must follow the votes and attestations to which it refers.
         let cycle_flush = self.schedule.take_flush(now);
         let is_flushing =
             cycle_flush.is_some() | self.blocks.has_unsent_blocks() | mem::take(&mut self.has_own_signature);
         self.messages.poll(context, is_flushing, is_flushing);
-        self.signatures.poll(context, is_flushing);
+        let flushes_prepares = !is_economical(context) && self.signatures.has_unsent_prepares();
+        self.signatures.poll(context, is_flushing || flushes_prepares);
         let gossip = GossipView { now, messages: &self.messages, tables: &self.signatures.tables };
         self.blocks.poll(context, gossip, is_flushing);
 
@@ -422,7 +428,10 @@ impl Protocol {
                 ConsensusMessage::Block(_) | ConsensusMessage::Certificate(_) | ConsensusMessage::PayloadNotice(_)
             )
         };
-        if starts_cycle || self.blocks.deliveries.iter().any(is_urgent) {
+        let delivers_prepares = self.schedule.is_prepare_delivery_due(&self.context)
+            && self.messages.deliveries.iter().any(|delivery| delivery.item.is_prepare());
+        if starts_cycle || delivers_prepares || self.blocks.deliveries.iter().any(is_urgent) {
+            self.schedule.record_delivery(now);
             self.deliver_messages();
         }
         if includes_transactions || self.transactions.deliveries.len() >= FULL_DELIVERY_COUNT {

@@ -3,6 +3,8 @@
 //! A write costs more than its bytes, and signatures are verified in batches, so gossip moves in cycles. A cycle delivers
 //! what has arrived, and flushes once the node has had time to verify that. An item therefore waits for one timer per hop,
 //! and on an idle node for none. See `journal/message-delay.md`.
+//!
+//! Each height waits for prepares, so they are delivered twice per cycle, and flushed at the first poll after their verification.
 
 use std::time::Duration;
 
@@ -29,22 +31,41 @@ pub struct Schedule {
     flush_time: Option<Duration>,
     includes_transactions: bool,
     transfer_end_time: Duration,
+    /// Of the last messages.
+    delivery_time: Duration,
 }
 
-fn is_economical(context: &Context) -> bool {
+/// Returns whether packets are scarce.
+pub fn is_economical(context: &Context) -> bool {
     context.is_overloaded || context.is_bandwidth_limited() || context.is_self_slow()
 }
 
 impl Schedule {
     pub fn new(config: &NetworkConfig) -> Self {
-        let (cycle_time, transaction_cycle_time, flush_time, includes_transactions, transfer_end_time) =
+        let (cycle_time, transaction_cycle_time, flush_time, includes_transactions, transfer_end_time, delivery_time) =
             Default::default();
         let intervals = [config.vote_flush_interval, config.transaction_flush_interval];
-        Self { intervals, cycle_time, transaction_cycle_time, flush_time, includes_transactions, transfer_end_time }
+        Self {
+            intervals,
+            cycle_time,
+            transaction_cycle_time,
+            flush_time,
+            includes_transactions,
+            transfer_end_time,
+            delivery_time,
+        }
     }
 
     pub fn record_transfer(&mut self, now: Duration) {
         self.transfer_end_time = now + TRANSFER_TIME;
+    }
+
+    pub fn record_delivery(&mut self, now: Duration) {
+        self.delivery_time = now;
+    }
+
+    pub fn is_prepare_delivery_due(&self, context: &Context) -> bool {
+        !is_economical(context) && context.now >= self.delivery_time + self.intervals[0] / 2
     }
 
     pub fn is_cycle_due(&self, now: Duration) -> bool {

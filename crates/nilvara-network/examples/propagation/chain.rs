@@ -14,8 +14,8 @@ use nilvara_types::{
 };
 
 use crate::{
-    processor::Processor,
     fixtures::{create_attestation, create_block},
+    processor::Processor,
     recorder::{Kind, Recorder, get_transaction_key},
 };
 
@@ -64,7 +64,18 @@ impl Chain {
     pub fn new(recorder: Recorder, priority: Priority) -> Self {
         let signers = recorder.is_measured.iter().map(|_| Signer::default()).collect();
         let (height, inclusion_heights, commands, block_heights, payloads, tasks, task_count) = Default::default();
-        Self { signers, recorder, height, priority, inclusion_heights, commands, block_heights, payloads, tasks, task_count }
+        Self {
+            signers,
+            recorder,
+            height,
+            priority,
+            inclusion_heights,
+            commands,
+            block_heights,
+            payloads,
+            tasks,
+            task_count,
+        }
     }
 
     fn schedule_task(&mut self, end_time: Duration, node_index: usize, task: Task) {
@@ -73,7 +84,13 @@ impl Chain {
     }
 
     /// `source` is `None` for a client.
-    pub fn submit_transactions(&mut self, now: Duration, node_index: usize, source: Option<PeerId>, transactions: Vec<Transaction>) {
+    pub fn submit_transactions(
+        &mut self,
+        now: Duration,
+        node_index: usize,
+        source: Option<PeerId>,
+        transactions: Vec<Transaction>,
+    ) {
         let end_time = self.signers[node_index].processor.schedule_admission(now, transactions.len());
         self.schedule_task(end_time, node_index, Task::Admit(source, transactions));
     }
@@ -155,8 +172,6 @@ impl Chain {
             {}
         }
         let block = create_block(self.height, body, &transactions);
-        let header = nilvara_types::BlockHeader { timestamp_ms: leader as u64, ..block.header().clone() };
-        let block = Arc::new(Block::new(header, block.body().clone(), block.signature()).unwrap());
         self.block_heights.insert(block.hash(), self.height);
         let end_time = self.signers[leader].processor.schedule_execution(now, transactions.len());
         self.payloads.push(Arc::new(transactions));
@@ -176,7 +191,8 @@ impl Chain {
                 let height = self.block_heights[block];
                 self.recorder.record_arrival(now, node_index, (Kind::Payload, height));
                 let processor = &mut self.signers[node_index].processor;
-                let end_time = processor.schedule_execution(now, payload.len()) + processor.compute_fsync_time(payload.len());
+                let end_time =
+                    processor.schedule_execution(now, payload.len()) + processor.compute_fsync_time(payload.len());
                 self.schedule_task(end_time, node_index, Task::Prepare(height));
             }
             _ => {}

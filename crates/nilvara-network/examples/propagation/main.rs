@@ -15,11 +15,11 @@ use clap::{Parser, ValueEnum};
 use fixtures::{create_transaction, create_vote};
 use nilvara_network::{BlockFrame, ControlFrame, Frame, POLL_INTERVAL, PayloadFrame, Priority};
 use nilvara_types::{BlockBody, ConsensusMessage, Hash, Heartbeat, Signature, Vote};
+use processor::Processor;
 use rand::{
     RngExt,
     seq::{IndexedRandom, SliceRandom},
 };
-use processor::Processor;
 use recorder::{Kind, Recorder, format_latencies, get_transaction_key};
 use simulation::Simulation;
 
@@ -198,7 +198,9 @@ impl Workload {
     fn propose_block_if_due(&mut self) {
         let (now, chain) = (self.simulation.now, &mut self.chain);
         let prepare_time = chain.signers[self.leader].prepare_times.get(&chain.height);
-        if chain.height > 0 && prepare_time.is_none_or(|&time| now < time + Duration::from_millis(self.options.proposal_delay_ms)) {
+        if chain.height > 0
+            && prepare_time.is_none_or(|&time| now < time + Duration::from_millis(self.options.proposal_delay_ms))
+        {
             return;
         }
         let cold_count =
@@ -320,7 +322,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let Options { seconds, burst_seconds, drain_seconds, warm_up_seconds, fault, fault_second, .. } = options;
     let (leader, (votes, submissions, item_count)) = (leaders[0], Default::default());
-    let mut workload = Workload { options, simulation, chain, honest_nodes, leaders, leader, votes, submissions, item_count };
+    let mut workload =
+        Workload { options, simulation, chain, honest_nodes, leaders, leader, votes, submissions, item_count };
     workload.run_load(warm_up_seconds, false);
     let (start_time, start_counters) = (workload.simulation.now, workload.list_counters());
     workload.chain.recorder.is_measuring = true;

@@ -102,7 +102,16 @@ impl Recorder {
 
     pub fn print_report(&self, duration: Duration) {
         println!("The p50, p99 and mean over the items of the time in ms to 50% | 90% | 99% of the nodes");
-        for kind in [Kind::Vote, Kind::Transaction, Kind::Signature, Kind::Block, Kind::Payload, Kind::Signed, Kind::Prepared, Kind::Committed] {
+        for kind in [
+            Kind::Vote,
+            Kind::Transaction,
+            Kind::Signature,
+            Kind::Block,
+            Kind::Payload,
+            Kind::Signed,
+            Kind::Prepared,
+            Kind::Committed,
+        ] {
             let items = self.items.iter().filter(|(key, _)| key.0 == kind).map(|(_, progress)| progress.latencies);
             let cells = [0, 1, 2].map(|index| format_latencies(items.clone().map(|latencies| latencies[index])));
             println!("{:<12} {} of {}", format!("{kind:?}"), cells.join(" | "), items.count());

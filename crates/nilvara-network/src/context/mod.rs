@@ -50,6 +50,8 @@ const STARVATION_TIME: Duration = Duration::from_secs(2);
 const SLOW_LINK_TIME: Duration = Duration::from_secs(60);
 /// The links that find a longer path within this time have found the same one.
 const PATH_JUMP_TIME: Duration = Duration::from_secs(3);
+/// A peer that owes an acknowledgement is silent once its last frame is this much older than that of another peer.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Work for the driver of a [`Protocol`](crate::Protocol).
 #[derive(Debug)]
@@ -88,6 +90,7 @@ pub struct Peer {
     pub round_trip_time: Duration,
     /// The latest round trips, newest first.
     path_samples: Vec<Duration>,
+    pub last_frame_time: Duration,
     /// When the peer last gossiped a vote, an attestation or a heartbeat.
     pub last_gossip_time: Duration,
     /// Whether the peer's last keys, and its last chunk, were overdue. A request to it then does not delay one to another peer.
@@ -128,6 +131,7 @@ pub struct Context {
     pub statistics: Statistics,
     peers: Vec<Option<Peer>>,
     slots: SlotSet,
+    silent_slots: SlotSet,
     /// The median queueing delay of the data from all peers, which no minority of them can raise.
     downlink_delay: Duration,
     /// The moving average of [`Self::has_queued_links`] up to `queue_sample_time`.
@@ -153,6 +157,7 @@ impl Context {
             statistics: Statistics::default(),
             peers: create_slot_table(),
             slots: SlotSet::default(),
+            silent_slots: SlotSet::default(),
             downlink_delay: Duration::ZERO,
             queued_share: 0.0,
             queue_sample_time: Duration::ZERO,
@@ -168,6 +173,7 @@ impl Context {
             link,
             round_trip_time: USUAL_ROUND_TRIP_LIMIT,
             path_samples: Vec::new(),
+            last_frame_time: self.now,
             last_gossip_time: Duration::ZERO,
             has_withheld_keys: false,
             has_withheld_chunk: false,
@@ -184,6 +190,7 @@ impl Context {
     pub fn remove_peer(&mut self, slot: Slot) -> Link {
         let link = self.peers[slot].take().expect("the slot is occupied").link;
         self.slots.remove(slot);
+        self.silent_slots.remove(slot);
         self.deliver_event(Event::PeerDisconnected(link.peer));
         link
     }
@@ -191,6 +198,24 @@ impl Context {
     /// Returns the occupied slots.
     pub fn get_slots(&self) -> SlotSet {
         self.slots
+    }
+
+    /// Returns the peers that have probably failed, which the transport reports only seconds later. They still get their gossip.
+    pub fn get_silent_slots(&self) -> SlotSet {
+        self.silent_slots
+    }
+
+    /// Returns the peers that have become silent since the last call. Behind a full link, frames are late and not missing.
+    pub fn update_silent_slots(&mut self) -> SlotSet {
+        let newest_time = self.slots.iter().map(|slot| self.get_peer(slot).last_frame_time).max().unwrap_or_default();
+        let timeout = self.compute_deferral(Duration::ZERO) + SILENCE_TIMEOUT + self.get_path_excess();
+        let is_silent = |&slot: &Slot| {
+            let peer = self.get_peer(slot);
+            peer.last_frame_time + timeout < newest_time
+                && peer.send_window.is_acknowledgement_overdue(self.now, self.estimate_response_time(slot))
+        };
+        let silent_slots: SlotSet = self.slots.iter().filter(is_silent).collect();
+        silent_slots.difference(std::mem::replace(&mut self.silent_slots, silent_slots))
     }
 
     pub fn get_peer(&self, slot: Slot) -> &Peer {

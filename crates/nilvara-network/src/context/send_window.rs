@@ -88,6 +88,8 @@ pub struct SendWindow {
     marked_bytes: u64,
     acknowledged_bytes: u64,
     mark_time: Duration,
+    /// When an unacknowledged mark was sent.
+    unacknowledged_time: Option<Duration>,
 }
 
 /// A window grows only after a round trip. Beyond one of a second, it must start with the rate of a busy origin, or the first
@@ -111,6 +113,7 @@ impl Default for SendWindow {
             marked_bytes,
             acknowledged_bytes,
             mark_time,
+            unacknowledged_time: None,
         }
     }
 }
@@ -153,7 +156,12 @@ impl SendWindow {
         // The mark itself counts, so a repeated one also yields a delay sample.
         self.record_sent_bytes(size_of::<Mark>());
         (self.marked_bytes, self.mark_time) = (self.sent_bytes, now);
+        self.unacknowledged_time.get_or_insert(now);
         Mark { sent_bytes: self.sent_bytes, time_ms: now.as_millis() as u32 }
+    }
+
+    pub fn is_acknowledgement_overdue(&self, now: Duration, round_trip: Duration) -> bool {
+        self.unacknowledged_time.is_some_and(|time| now > time + round_trip + 2 * MAX_ACKNOWLEDGEMENT_DELAY)
     }
 
     pub fn handle_acknowledgement(&mut self, now: Duration, round_trip: Duration, acknowledgement: Acknowledgement) {
@@ -165,6 +173,7 @@ impl SendWindow {
         let [new_bytes, in_flight_bytes] =
             [sent_bytes, self.sent_bytes].map(|total| (total - self.acknowledged_bytes) as f64);
         self.acknowledged_bytes = sent_bytes;
+        self.unacknowledged_time = (sent_bytes < self.marked_bytes).then_some(self.mark_time);
         let previous_delay = self.delay.queueing_delay;
         self.delay.record_sample(now, delay_ms);
         let (delay, has_jumped) = (self.delay.queueing_delay, std::mem::take(&mut self.delay.base_delay.has_jumped));

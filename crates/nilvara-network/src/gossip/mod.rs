@@ -3,7 +3,7 @@
 //! An origin pushes to all its peers. Beyond them, trees are built by their receivers. An item without a tree spreads by
 //! announce-and-pull, and each node subscribes to the origin's later items at the peer from which it pulled. A pushed item is
 //! also announced to a few random peers. A node whose parent has not pushed an announced item within [`REPAIR_DELAY`] pulls
-//! it and changes its parent. A shorter lead of the announcer gives it a trial.
+//! it, and changes its parent unless that one still pushes. A shorter lead of the announcer gives it a trial.
 //!
 //! A transaction is pushed only into an open send window, and is otherwise announced. So a congested link carries only
 //! what its receiver requests. Local transactions wait in a queue until some window is open. Items of
@@ -12,6 +12,7 @@
 mod allowance;
 pub mod item_cache;
 mod lag;
+mod lead_meter;
 mod local_queue;
 mod outbox;
 mod priority_shares;
@@ -163,6 +164,9 @@ impl<T: Item> Gossip<T> {
         for (tree, item) in &batch.items {
             self.handle_item(context, slot, *tree, item);
         }
+        if T::IS_BULK {
+            self.record_arrival_order(context, slot, &batch);
+        }
         for (tree, id) in batch.announcements {
             self.handle_announcement(context, slot, tree, id);
         }
@@ -176,6 +180,21 @@ impl<T: Item> Gossip<T> {
         for (tree, is_subscribed) in batch.subscriptions {
             if self.trees.set_subscription(tree, slot, is_subscribed) {
                 self.new_children.entry(tree).or_default().insert(slot);
+            }
+        }
+    }
+
+    /// Records the trees on which `slot` has sent items, and how long after their push it has announced others.
+    fn record_arrival_order(&mut self, context: &Context, slot: Slot, batch: &Batch<T>) {
+        for group in batch.items.chunk_by(|first, second| first.0 == second.0) {
+            self.trees.record_push(context.now, group[0].0, slot);
+        }
+        for group in batch.announcements.chunk_by(|first, second| first.0 == second.0) {
+            let (tree, id) = group[0];
+            if let Some(entry) = self.cache.get(id)
+                && let Arrival::Pushed { slot: sender } = entry.arrival
+            {
+                self.trees.record_lead(context, tree, sender.into(), slot, -entry.get_age(context.now).as_secs_f32());
             }
         }
     }
@@ -196,10 +215,21 @@ impl<T: Item> Gossip<T> {
                     entry.requested_slot = pull.get_requested_slot().map(|slot| slot as u8);
                     // A smaller lead may come from the phases of the cycles on both paths, or from jitter.
                     let min_lead = context.transaction_interval * 5 / 4 + context.get_path_excess() / 16;
-                    if wait >= min_lead && pull.announcers.contains(pull.first_announcer) {
-                        // A further hop of a long path can make heartbeats exceed the delay bound.
-                        let is_urgent = !T::IS_BULK && wait >= min_lead + REPAIR_DELAY;
-                        self.trees.record_late_push(context, tree, slot, pull.first_announcer, is_urgent);
+                    match pull.announcers.contains(pull.first_announcer).then_some(pull.first_announcer) {
+                        Some(announcer) if T::IS_BULK => {
+                            self.trees.record_lead(context, tree, slot, announcer, wait.as_secs_f32());
+                        }
+                        Some(announcer) if wait >= min_lead => {
+                            // A further hop of a long path can make heartbeats exceed the delay bound.
+                            self.trees.record_late_push(
+                                context,
+                                tree,
+                                slot,
+                                announcer,
+                                wait >= min_lead + REPAIR_DELAY,
+                            );
+                        }
+                        _ => {}
                     }
                 }
             }
@@ -225,7 +255,10 @@ impl<T: Item> Gossip<T> {
 
     fn handle_announcement(&mut self, context: &Context, slot: Slot, tree: TreeId, id: ItemId) {
         let Some(entry) = self.cache.get_mut(id) else {
-            let expects_push = self.trees.get_parent(tree).is_some_and(|parent| parent != slot);
+            let expects_push = self
+                .trees
+                .get_parent(tree)
+                .is_some_and(|parent| parent != slot && !context.get_silent_slots().contains(parent));
             let repair_delay = if context.is_bandwidth_limited() { LIMITED_REPAIR_DELAY } else { REPAIR_DELAY };
             let deferral = context.compute_deferral(repair_delay) * u32::from(expects_push);
             return self.pulls.handle_announcement(context.now, slot, id, deferral);
@@ -450,6 +483,8 @@ impl<T: Item> Gossip<T> {
             && !other_slots.is_empty()
         {
             let fanout = if self.trees.take_probe(context.now, entry.tree) { PROBE_FANOUT } else { 1 };
+            let responsive_slots = other_slots.difference(context.get_silent_slots());
+            other_slots = if responsive_slots.is_empty() { other_slots } else { responsive_slots };
             let offset = context.rng.random_range(..other_slots.len());
             other_slots = other_slots.iter().cycle().skip(offset).take(fanout).collect();
         }

@@ -8,6 +8,7 @@ use std::{mem, time::Duration};
 
 use foldhash::HashMap;
 
+use super::lead_meter::{LeadMeter, MAX_LEAD};
 use crate::{
     context::{Context, Slot, SlotSet},
     wire::batch::TreeId,
@@ -19,6 +20,10 @@ const MAX_TREES: usize = 16_384;
 const PARENT_CHANGE_INTERVAL: Duration = Duration::from_secs(1);
 /// Early announcements give a peer one trial per tree in this time, which bounds the duplicates.
 const TRIAL_INTERVAL: Duration = Duration::from_secs(120);
+/// In a tree of transactions, a peer needs this mean lead in seconds for a trial, and twice as much to replace a parent that pushes.
+const MIN_TRIAL_LEAD: f32 = 0.02;
+/// A parent counts as pushing for this long after each transaction.
+const PUSH_TIMEOUT: Duration = Duration::from_millis(200);
 /// The shortest time between two widely announced items of one tree.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// A tree without an item for this long may have missed changes of the network.
@@ -38,6 +43,9 @@ struct Tree {
     /// When `tried_slots` is cleared.
     retry_time: Duration,
     children: SlotSet,
+    leads: LeadMeter,
+    /// Until when the parent counts as pushing.
+    push_end_time: Duration,
     next_change_time: Duration,
     next_probe_time: Duration,
     last_use_time: Duration,
@@ -48,6 +56,9 @@ struct Tree {
 impl Tree {
     /// Appends the subscriptions that differ from the previous ones.
     fn set_sources(&mut self, id: TreeId, parent: Slot, rival: Option<Slot>, subscriptions: &mut Vec<Subscription>) {
+        if self.parent != Some(parent) {
+            self.leads.clear_leads();
+        }
         let previous = [self.parent.replace(parent), mem::replace(&mut self.rival, rival)];
         let [previous, current] =
             [previous, [self.parent, rival]].map(|slots| SlotSet::from_iter(slots.into_iter().flatten()));
@@ -106,10 +117,14 @@ impl TreeTable {
     }
 
     /// Records the peer from which a verified item came first. A peer that has answered a request replaces the parent,
-    /// which stays on trial unless bandwidth is limited.
+    /// which stays on trial unless bandwidth is limited. A parent that still pushes is replaced only if it is often late.
     pub fn record_source(&mut self, context: &Context, id: TreeId, slot: Slot, is_pulled: bool) {
         let tree = get_or_insert(&mut self.trees, context.now, id);
-        if id == 0 || tree.parent.is_some() && (!is_pulled || context.now < tree.next_change_time) {
+        let is_exception = is_pulled
+            && tree.parent.is_some_and(|parent| parent != slot)
+            && context.now < tree.push_end_time
+            && tree.leads.add_sample(context.now, slot, MAX_LEAD) < 2.0 * MIN_TRIAL_LEAD;
+        if id == 0 || is_exception || tree.parent.is_some() && (!is_pulled || context.now < tree.next_change_time) {
             return;
         }
         // Batches can overtake each other, so the peer may take a current subscription for ended.
@@ -127,6 +142,36 @@ impl TreeTable {
         if announcer != sender && tree.admit_trial(context, announcer, is_urgent) {
             tree.set_sources(id, sender, Some(announcer), &mut self.subscriptions);
         }
+    }
+
+    pub fn record_push(&mut self, now: Duration, id: TreeId, sender: Slot) {
+        if let Some(tree) = self.trees.get_mut(&id).filter(|tree| tree.parent == Some(sender)) {
+            tree.push_end_time = now + PUSH_TIMEOUT;
+        }
+    }
+
+    /// Like [`Self::record_late_push`], for a `lead_seconds` of either sign. Only a lasting lead starts a trial.
+    pub fn record_lead(&mut self, context: &Context, id: TreeId, sender: Slot, announcer: Slot, lead_seconds: f32) {
+        let Some(tree) = self.trees.get_mut(&id).filter(|tree| tree.parent == Some(sender)) else { return };
+        if tree.leads.add_sample(context.now, announcer, lead_seconds) >= MIN_TRIAL_LEAD {
+            self.record_late_push(context, id, sender, announcer, false);
+        }
+    }
+
+    /// Moves each tree in use from the silent `slot` to its rival or its earliest announcer. A repair may move it again at once.
+    pub fn replace_parent(&mut self, context: &Context, slot: Slot) {
+        let responsive_slots = context.get_slots().difference(context.get_silent_slots());
+        for (&id, tree) in self.trees.iter_mut().filter(|(_, tree)| tree.parent == Some(slot)) {
+            let candidates = responsive_slots.difference(tree.children);
+            let parent =
+                tree.rival.filter(|rival| candidates.contains(*rival)).or(tree.leads.find_earliest_slot(candidates));
+            if let Some(parent) = parent.filter(|_| context.now < tree.idle_time) {
+                tree.set_sources(id, parent, None, &mut self.subscriptions);
+            }
+            (tree.next_change_time, tree.push_end_time) = Default::default();
+        }
+        // The table's order differs between runs.
+        self.subscriptions.sort_by_key(|&(_, id, _)| id);
     }
 
     /// Records that `first_slot` and then `second_slot` have pushed one item.
@@ -178,6 +223,7 @@ impl TreeTable {
         for tree in self.trees.values_mut() {
             tree.children.remove(slot);
             tree.tried_slots.remove(slot);
+            tree.leads.remove_peer(slot);
             tree.rival.take_if(|rival| *rival == slot);
             if tree.parent == Some(slot) {
                 tree.parent = tree.rival.take();

@@ -212,6 +212,17 @@ impl SignatureGossip {
         self.tables.by_id.values_mut().for_each(|table| *table.get_view_mut(slot) = Default::default());
     }
 
+    /// Asks the other peers to push the signatures of which the silent `slot` was a parent.
+    pub fn replace_parent(&mut self, context: &Context, slot: Slot) {
+        self.parents.remove_peer(slot);
+        self.filter_time = context.now;
+    }
+
+    pub fn has_unsent_prepares(&self) -> bool {
+        let mut tables = self.unsent_signers.keys().filter_map(|id| self.tables.by_id.get(id));
+        tables.any(|table| table.statement.phase == Phase::Prepare)
+    }
+
     pub fn has_unsent_items(&self) -> bool {
         !self.unsent_signers.is_empty() || !self.unsent_echoes.is_empty()
     }

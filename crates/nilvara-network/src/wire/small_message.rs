@@ -57,6 +57,10 @@ impl SmallMessage {
         }
     }
 
+    pub fn is_prepare(&self) -> bool {
+        matches!(self, Self::Attestation(attestation) if attestation.statement.phase == nilvara_types::Phase::Prepare)
+    }
+
     pub fn into_message(self) -> ConsensusMessage {
         match self {
             Self::Vote { parent, solution } => ConsensusMessage::Vote(solution.to_vote(parent)),

@@ -11,6 +11,7 @@ mod peers;
 mod signatures;
 #[path = "../support/simulation.rs"]
 mod simulation;
+mod trees;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -170,3 +170,27 @@ fn a_signer_with_two_valid_signatures_causes_one_block_download() {
         assert_eq!(requests.count(), expected_request_count);
     }
 }
+
+#[test]
+fn prepares_are_relayed_twice_per_cycle_unless_packets_are_scarce() {
+    for (phase, is_overloaded, expected_ms) in
+        [(Phase::Prepare, false, 10), (Phase::Commit, false, 20), (Phase::Prepare, true, 40)]
+    {
+        let mut simulation = connect_nodes(NetworkConfig::default(), 3);
+        simulation.nodes[1].protocol.set_overloaded(is_overloaded);
+        let mut write_times = Vec::new();
+        for signer in 0..200 {
+            let mut attestation = create_attestation(1, signer);
+            attestation.statement.phase = phase;
+            broadcast_message(&mut simulation, 0, ConsensusMessage::Attestation(attestation));
+            simulation.run_for(nilvara_network::POLL_INTERVAL, |now, node_index, action| {
+                if node_index == 1 && matches!(action, Action::Send(_, Frame::Control(ControlFrame::Signatures(_)))) {
+                    write_times.push(now.as_millis());
+                }
+            });
+        }
+        write_times.dedup();
+        let intervals = BTreeSet::from_iter(write_times[1..].windows(2).map(|pair| pair[1] - pair[0]));
+        assert_eq!(intervals, [expected_ms].into(), "{phase:?}, is_overloaded: {is_overloaded}");
+    }
+}

@@ -264,7 +264,11 @@ impl Simulation {
             });
             let (node_key, address) = (self.nodes[remote].key, Some(format_address(remote)));
             let link = Link { peer, node_key, ip_address: [127, 0, 0, 1].into(), address, is_outbound };
-            self.schedule_input(local, self.now + self.get_round_trip(index, target) * trip_count / 2, Input::Link(link));
+            self.schedule_input(
+                local,
+                self.now + self.get_round_trip(index, target) * trip_count / 2,
+                Input::Link(link),
+            );
         }
     }
 
@@ -275,7 +279,9 @@ impl Simulation {
         let failure_delay = match local.is_open {
             false => return None,
             true if recipient.side != self.nodes[index].side => IDLE_TIMEOUT,
-            true if recipient.key != remote.node_key || !remote.is_open => self.get_round_trip(index, remote.node_index),
+            true if recipient.key != remote.node_key || !remote.is_open => {
+                self.get_round_trip(index, remote.node_index)
+            }
             true => return Some(remote.node_index),
         };
         self.link_ends[peer.0 as usize].is_open = false;
@@ -286,7 +292,8 @@ impl Simulation {
     fn close_link(&mut self, peer: PeerId) {
         let Some(recipient) = self.find_recipient(peer) else { return };
         self.link_ends[peer.0 as usize].is_open = false;
-        let time = self.now + self.get_round_trip(self.link_ends[peer.0 as usize].node_index, recipient) / 2 + POLL_INTERVAL;
+        let time =
+            self.now + self.get_round_trip(self.link_ends[peer.0 as usize].node_index, recipient) / 2 + POLL_INTERVAL;
         self.schedule_input(recipient, time, Input::Disconnect(PeerId(peer.0 ^ 1)));
     }
 
@@ -307,7 +314,10 @@ impl Simulation {
         node.sent_bytes += byte_count;
         node.uplink_time = node.uplink_time.max(self.now) + node.compute_transmission_time(byte_count);
         self.input_count += 1;
-        let key = (self.nodes[index].uplink_time + self.extra_delay + self.get_round_trip(index, recipient) / 2, self.input_count);
+        let key = (
+            self.nodes[index].uplink_time + self.extra_delay + self.get_round_trip(index, recipient) / 2,
+            self.input_count,
+        );
         self.nodes[recipient].travelling_frames.insert(key, (PeerId(peer.0 ^ 1), frame, byte_count));
     }
 
