@@ -10,7 +10,7 @@ const FILE_PATH: &str = "index/dispute-1";
 
 pub struct DisputeFile {
     path: PathBuf,
-    /// The disputed height, and the final height at that time.
+    /// The disputed height, and the highest block at that time, which the halted signers may have signed.
     dispute: Option<(u64, u64)>,
     /// Whether the running engine has stated `dispute`, and so can end it.
     is_stated: bool,
@@ -24,12 +24,12 @@ impl DisputeFile {
         Self { dispute: dispute.unwrap_or_default().flatten(), path, is_stated: false }
     }
 
-    /// Stores the dispute of `status`, or adds the stored one to it until the final height rises.
+    /// Stores the dispute of `status`, or adds the stored one to it until a later block is final.
     pub fn apply_dispute(&mut self, status: &mut ConsensusStatus, has_engine: bool) {
         let has_ended = std::mem::replace(&mut self.is_stated, status.disputed_height.is_some()) && has_engine;
         let dispute = match status.disputed_height {
-            Some(height) => Some((height, status.final_height)),
-            None => self.dispute.filter(|&(_, final_height)| !has_ended && status.final_height <= final_height),
+            Some(height) => Some((height, status.final_height.max(status.tip_height))),
+            None => self.dispute.filter(|&(_, tip_height)| !has_ended && status.final_height <= tip_height),
         };
         if std::mem::replace(&mut self.dispute, dispute) != dispute
             && let Err(error) = write_value_file(&self.path, &dispute)
@@ -70,5 +70,11 @@ mod tests {
 
         assert_eq!([Some(4), None].map(|height| apply_status(&mut file, height, 10, true)), [Some(4), None]);
         assert_eq!(apply_status(&mut restart_node(), None, 10, true), None);
+
+        let mut status =
+            ConsensusStatus { disputed_height: Some(5), final_height: 10, tip_height: 12, ..Default::default() };
+        file.apply_dispute(&mut status, true);
+        file = restart_node();
+        assert_eq!([12, 13].map(|height| apply_status(&mut file, None, height, true)), [Some(5), None]);
     }
 }
