@@ -26,6 +26,9 @@ It is the [old machine](rollbacks.md#what-no-node-can-prevent) again. The price 
 A proof of a later epoch differs: the node lacks the table, so it cannot tell that proof from one with a stranger's keys. Stopping on it would let anyone stop any node. That client still refuses the node, so it sees one history.
 This second part is a cost, not an impossibility: the client could keep and send every epoch's proof.
 
+**A checkpoint from before a recovery.** A: no recovery follows. B: one later discards the receipt's block. The checkpoint and the receipt are the same files, and verification reads nothing else.
+The price of refusing is that no receipt above a checkpoint verifies without a node.
+
 ## Risk figures
 
 **A third of the hash rate in two keys.** A: two honest miners have 17% each. B: one attacker owns both, and behaves until it forks. A figure that showed B would be 1 on every network.
