@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use nilvara_consensus::{MiningJob, Now};
-use nilvara_types::{PublicKey, Vote};
+use nilvara_types::{NONCES_PER_SALT, PublicKey, Vote};
 
 const SLICE_INTERVAL: Duration = Duration::from_millis(20);
-/// Bounds how long one slice delays the consensus thread: about 2 ms.
+/// Bounds how long one slice delays the consensus thread: at most about 2 ms.
 const MAX_SLICE_ATTEMPTS: f64 = 16_384.0;
 /// A paused process does not make up for more than this time.
 const MAX_BACKLOG: Duration = Duration::from_millis(500);
@@ -39,9 +39,12 @@ impl Miner {
         let (mut remaining_count, mut solutions) = (attempt_count as usize, Vec::new());
         while remaining_count > 0 {
             let salt = rand::random();
-            let attempts = job.list_attempts(self.key, now.wall_ms, salt).take(remaining_count);
-            let vote = attempts.inspect(|_| remaining_count -= 1).find(|vote| vote.meets_work(job.work));
-            solutions.extend(vote.map(|vote| (vote, salt)));
+            let first_vote = job.list_attempts(self.key, now.wall_ms, salt).next().expect("a salt has attempts");
+            // The hashes after a solution are wasted, and do not count as attempts.
+            let batch_length = remaining_count.min(job.work.clamp(1, NONCES_PER_SALT) as usize);
+            let solution = first_vote.find_solution(batch_length, job.work);
+            remaining_count -= solution.map_or(batch_length, |(index, _)| index + 1);
+            solutions.extend(solution.map(|(_, vote)| (vote, salt)));
         }
         solutions
     }
@@ -75,6 +78,18 @@ mod tests {
     fn one_attempt_in_work_is_a_vote() {
         // The nonces are random, and the range is seven standard deviations.
         assert!((9_300..10_700).contains(&count_votes(64_000.0, 64, (0..=10_000).step_by(20))));
+    }
+
+    #[test]
+    fn each_vote_is_the_first_solution_of_its_salt() {
+        let mut miner = Miner::new(PublicKey([3; 32]), 16_000.0, Now::default());
+        let job = MiningJob { parent: Hash([5; 32]), work: 300, needs_anchor: false, digest_hash: Some(Hash::ZERO) };
+        miner.job = Some(job);
+        let votes = miner.mine_votes(Now { monotonic: Duration::from_secs(1), wall_ms: 7 });
+        assert!(!votes.is_empty());
+        for (vote, salt) in votes {
+            assert_eq!(job.list_attempts(miner.key, 7, salt).find(|vote| vote.meets_work(job.work)), Some(vote));
+        }
     }
 
     #[test]

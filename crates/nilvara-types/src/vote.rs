@@ -9,6 +9,9 @@ use crate::{Domain, PublicKey, hash::Hash};
 /// The expected number of hash attempts for one vote.
 pub type Work = u64;
 
+/// The domain and the encoded vote.
+const HASHED_BYTES: usize = 81;
+
 /// One attempt at the puzzle. `parent` descends from the network id, which separates networks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct Vote {
@@ -60,8 +63,21 @@ impl Vote {
 
     /// Returns whether the hash is below the target that one attempt in `work` meets.
     pub fn meets_work(&self, work: Work) -> bool {
-        self.hash.get_prefix().checked_mul(work).is_some()
+        is_below_target(self.hash, work)
     }
+
+    /// Returns the first vote that meets `work` among the `attempt_count` whose nonces ascend from this one's, with its index.
+    pub fn find_solution(&self, attempt_count: usize, work: Work) -> Option<(usize, Self)> {
+        let get_nonce = |index: usize| self.nonce.wrapping_add(index as u64);
+        let values = (0..attempt_count).map(|index| (self.parent, self.miner, self.timestamp_ms, get_nonce(index)));
+        let mut hashes = Hash::compute_many::<HASHED_BYTES>(Domain::Vote, values).into_iter().enumerate();
+        let (index, hash) = hashes.find(|&(_, hash)| is_below_target(hash, work))?;
+        Some((index, Self { nonce: get_nonce(index), hash, ..*self }))
+    }
+}
+
+fn is_below_target(hash: Hash, work: Work) -> bool {
+    hash.get_prefix().checked_mul(work).is_some()
 }
 
 impl BorshDeserialize for Vote {
