@@ -11,6 +11,10 @@ pub fn normalize_reference(reference: &str) -> String {
 /// Returns the words of `reference` with single spaces between them. This changes no part of its own result that ends at
 /// ASCII characters. A sender chooses the text, which NFKC can expand 18 times, so nothing here is done twice.
 fn normalize_words(reference: &str) -> String {
+    let is_plain_word = |word: &[u8]| !word.is_empty() && word.iter().all(u8::is_ascii_graphic);
+    if reference.as_bytes().split(|&byte| byte == b' ').all(is_plain_word) {
+        return reference.to_ascii_lowercase();
+    }
     let visible = reference.chars().filter(|&character| !is_invisible(character));
     let text: String = if reference.is_ascii() {
         visible.collect()

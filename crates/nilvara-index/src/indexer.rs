@@ -253,7 +253,8 @@ impl Indexer<'_> {
                     TransactionResult { transaction, rejections: payload.rejections.select_transaction(index) },
                 )
             });
-            builder.add_results(&Vec::from_iter(results), add_result);
+            builder.reserve_transactions(payload.transactions.len());
+            builder.add_results(results, add_result);
             return Ok(Some((summary, builder)));
         }
         for first_index in (0..summary.transaction_count).step_by(CHUNK_LENGTH as usize) {
@@ -261,7 +262,7 @@ impl Indexer<'_> {
                 return Ok(None);
             };
             let results = chunk.iter().map(|(transaction, rejections)| TransactionResult { transaction, rejections });
-            builder.add_results(&Vec::from_iter((first_index..).map(locate).zip(results)), add_result);
+            builder.add_results((first_index..).map(locate).zip(results), add_result);
         }
         Ok(Some((summary, builder)))
     }

@@ -9,17 +9,18 @@
 //!
 //! The value of an item's entry is a [`Fingerprint`].
 
-use std::{hash::Hasher, io, ops::RangeInclusive};
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_api::{Leg, TransferKind, unquote_reference};
-use nilvara_types::{Amount, Asset, PaymentId, PublicKey, RETIRED_LANES, Transaction};
+use nilvara_types::{Amount, Asset, PaymentId, PublicKey, RETIRED_LANES, Transaction, encode};
 use siphasher::sip::SipHasher13;
 
 const INDEX_BITS: u32 = 24;
 const LOCATION_BITS: u32 = 60;
 const PREFIX_SHIFT: u32 = LOCATION_BITS + 1;
 const ITEM_BITS: u32 = 35;
+const SHORT_VALUE_BYTES: usize = 128;
 
 /// One transaction in the final history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -146,33 +147,30 @@ impl TransferKey {
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct KeyHasher(pub [u8; 16]);
 
-struct HashWriter(SipHasher13);
-
-impl io::Write for HashWriter {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write(bytes);
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
 impl KeyHasher {
     pub fn hash_value(&self, value: &impl BorshSerialize) -> u64 {
-        let mut writer = HashWriter(SipHasher13::new_with_key(&self.0));
-        value.serialize(&mut writer).expect("the writer does not fail");
-        writer.0.finish()
+        // Hashing each field by itself takes several times as long.
+        let (hasher, mut buffer) = (SipHasher13::new_with_key(&self.0), [0; SHORT_VALUE_BYTES]);
+        let mut remainder = &mut buffer[..];
+        match value.serialize(&mut remainder).map(|()| SHORT_VALUE_BYTES - remainder.len()) {
+            Ok(length) => hasher.hash(&buffer[..length]),
+            Err(_) => hasher.hash(&encode(value)),
+        }
+    }
+
+    /// Returns the results of [`Self::hash_account`] and [`Self::hash_sender`].
+    pub fn split_account_hash(&self, account: &PublicKey) -> (AccountHash, u32) {
+        let hash = self.hash_value(account);
+        (AccountHash((hash as u32).max(1)), (hash >> u32::BITS) as u32)
     }
 
     pub fn hash_account(&self, account: &PublicKey) -> AccountHash {
-        AccountHash((self.hash_value(account) as u32).max(1))
+        self.split_account_hash(account).0
     }
 
     /// Returns the bits of the account's hash that [`Self::hash_account`] omits.
     pub fn hash_sender(&self, account: &PublicKey) -> u32 {
-        (self.hash_value(account) >> u32::BITS) as u32
+        self.split_account_hash(account).1
     }
 
     pub fn hash_item(&self, account: AccountHash, item: &Item) -> (Prefix, Fingerprint) {
@@ -192,4 +190,22 @@ pub fn select_retired_lane(id: &PaymentId) -> u16 {
 pub fn has_reference_key(transaction: &Transaction, leg: &Leg) -> bool {
     let has_guard = || transaction.as_plain().is_some_and(|plain| plain.body.find_guard().is_some());
     leg.kind == TransferKind::Transfer && (!leg.reference.is_empty() || has_guard())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hash::Hasher;
+
+    use super::*;
+
+    #[test]
+    fn a_value_of_any_length_has_the_hash_of_its_fields_in_sequence() {
+        for length in 0..2 * SHORT_VALUE_BYTES {
+            let (text, mut expected) = ("a".repeat(length), SipHasher13::new_with_key(&[7; 16]));
+            [&[1], &(length as u32).to_le_bytes()[..], text.as_bytes()]
+                .into_iter()
+                .for_each(|field| expected.write(field));
+            assert_eq!(KeyHasher([7; 16]).hash_value(&(1_u8, text)), expected.finish());
+        }
+    }
 }

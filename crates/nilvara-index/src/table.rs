@@ -14,7 +14,6 @@
 use std::{
     borrow::Cow,
     cmp::Reverse,
-    collections::{BinaryHeap, binary_heap::PeekMut},
     fs::{self, File},
     io::{self, Write},
     num::NonZeroU64,
@@ -29,7 +28,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
-use nilvara_storage::is_data_loss;
+use nilvara_storage::{END_KEY, MergeTree, is_data_loss};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -305,17 +304,25 @@ impl Cursor<'_> {
         Ok(())
     }
 
+    /// Returns `false` after the last page.
+    #[cold]
+    fn load_next_page(&mut self) -> Result<bool> {
+        if self.page_index + 1 < split_summary(&self.summary).1.len() {
+            self.load_page(self.page_index + 1)?;
+        } else if self.group_index + 1 < self.table.summaries.len() {
+            self.load_group(self.group_index + 1)?;
+            self.load_page(0)?;
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    #[inline]
     pub fn advance(&mut self) -> Result<()> {
-        if self.value.end == self.page.len() {
-            if self.page_index + 1 < split_summary(&self.summary).1.len() {
-                self.load_page(self.page_index + 1)?;
-            } else if self.group_index + 1 < self.table.summaries.len() {
-                self.load_group(self.group_index + 1)?;
-                self.load_page(0)?;
-            } else {
-                self.key = None;
-                return Ok(());
-            }
+        if self.value.end == self.page.len() && !self.load_next_page()? {
+            self.key = None;
+            return Ok(());
         }
         let (key, rest) = self.page[self.value.end..].split_first_chunk().expect("a page has whole entries");
         let (key, start) = (Key(u128::from_le_bytes(*key)), self.value.end + size_of::<Key>());
@@ -360,22 +367,22 @@ pub(crate) fn scan_tables(
 ) -> Result<()> {
     let mut cursors = Vec::from_iter(tables.iter().map(|table| table.create_cursor()));
     cursors.iter_mut().try_for_each(|cursor| cursor.seek_key(first_key))?;
-    let rank_cursor = |cursor: &Cursor, index: usize| {
-        Some(Reverse((cursor.key?, Reverse(StoredRecord::rank_value(cursor.value()) as u32), index as u32)))
+    let get_key = |cursor: &Cursor| cursor.key.map_or(END_KEY, |key| key.0);
+    let rank_cursor = |cursor: &Cursor| cursor.key.map(|_| StoredRecord::rank_value(cursor.value()));
+    let wins_tie = |cursors: &[Cursor], left: usize, right: usize| {
+        (rank_cursor(&cursors[left]), Reverse(left)) > (rank_cursor(&cursors[right]), Reverse(right))
     };
-    let mut heap = BinaryHeap::from_iter(cursors.iter().zip(0..).filter_map(|entry| rank_cursor(entry.0, entry.1)));
+    let mut tree = MergeTree::new(cursors.iter().map(get_key).collect(), |left, right| wins_tie(&cursors, left, right));
     let mut last_key = None;
-    while let Some(mut first) = heap.peek_mut() {
-        let Reverse((key, _, index)) = *first;
-        let cursor = &mut cursors[index as usize];
+    while let Some(cursor) = cursors.get_mut(tree.get_first_index())
+        && let Some(key) = cursor.key
+    {
         if last_key.replace(key) != Some(key) && !visit_entry(key, cursor.value())? {
             break;
         }
         cursor.advance()?;
-        match rank_cursor(cursor, index as usize) {
-            Some(rank) => *first = rank,
-            None => drop(PeekMut::pop(first)),
-        }
+        let next_key = get_key(cursor);
+        tree.replace_first_key(next_key, |left, right| wins_tie(&cursors, left, right));
     }
     Ok(())
 }
@@ -403,18 +410,31 @@ impl TableWriter {
         Ok(Self { table, page: None, pages: Vec::new(), prefixes: Vec::new() })
     }
 
+    /// Keeps a table in memory from being copied as it grows to `entry_count` entries with values of `value_bytes`.
+    pub fn reserve_entries(&mut self, entry_count: usize, value_bytes: usize) {
+        if self.table.is_in_memory() {
+            let byte_count = entry_count * (size_of::<Key>() + size_of::<u32>()) + value_bytes;
+            self.table.bytes.reserve(byte_count + byte_count / 32 + 2 * EXTENT_BYTES + 4 * CHECKSUM_BYTES);
+        }
+    }
+
     /// The keys must ascend.
+    #[inline]
     pub fn append_entry(&mut self, key: Key, value: &[u8]) -> Result<()> {
         let (Table { bytes, info, .. }, height) = (&mut self.table, key.location().height);
         (info.first_height, info.last_height) = (info.first_height.min(height), info.last_height.max(height));
         let (page_start, _) = *self.page.get_or_insert((bytes.len(), key));
-        bytes.extend(key.0.to_le_bytes());
+        bytes.extend_from_slice(&key.0.to_le_bytes());
         if key.prefix().is_record() {
-            bytes.extend((value.len() as u32).to_le_bytes());
+            bytes.extend_from_slice(&(value.len() as u32).to_le_bytes());
         } else {
             self.prefixes.push(key.prefix());
         }
-        bytes.extend(value);
+        // A constant length needs no call of `memcpy`.
+        match <&Fingerprint>::try_from(value) {
+            Ok(fingerprint) => bytes.extend_from_slice(fingerprint),
+            Err(_) => bytes.extend_from_slice(value),
+        }
         if bytes.len() - page_start >= PAGE_BYTES {
             self.close_page();
             if self.pages.len() == MAX_GROUP_PAGE_COUNT || self.prefixes.len() >= MAX_GROUP_PREFIX_COUNT {

@@ -4,6 +4,7 @@ use std::{
     ops::Range,
     sync::{Arc, LazyLock},
     thread,
+    time::{Duration, Instant},
 };
 
 use borsh::BorshSerialize;
@@ -13,12 +14,14 @@ use parking_lot::Mutex;
 
 use crate::{
     Location, Result,
-    keys::{ANY_FINGERPRINT, AccountHash, Item, Key, KeyHasher},
+    keys::{ANY_FINGERPRINT, AccountHash, Fingerprint, Item, Key, KeyHasher},
     record::{StoredRecord, borrow_record, find_legacy_item, list_transfer_keys},
     table::{Table, TableWriter},
 };
 
-/// Normalizing one reference can take 40 µs, so a large block is spread over several threads.
+/// Normalizing one reference can take 40 µs, so what remains of a block after this time is spread over several threads.
+const MAX_SERIAL_DURATION: Duration = Duration::from_millis(25);
+const OPERATIONS_PER_CLOCK_READING: usize = 64;
 const MIN_OPERATIONS_PER_THREAD: usize = 1_024;
 const MAX_THREAD_COUNT: usize = 16;
 const TRANSACTIONS_PER_TASK: usize = 4;
@@ -34,6 +37,12 @@ pub struct TableBuilder {
 impl TableBuilder {
     pub(crate) fn new(hasher: KeyHasher) -> Self {
         Self { hasher, entries: Vec::new(), values: Vec::new() }
+    }
+
+    pub(crate) fn reserve_transactions(&mut self, transaction_count: usize) {
+        // The id and the reference of one payment, and a record.
+        self.entries.reserve(3 * transaction_count);
+        self.values.reserve(3 * transaction_count * size_of::<Fingerprint>());
     }
 
     pub(crate) fn count_bytes(&self) -> u64 {
@@ -58,10 +67,11 @@ impl TableBuilder {
         is_legacy: bool,
         stores_body: bool,
     ) {
-        let (account, first_index) = (self.hasher.hash_account(result.transaction.sender()), self.entries.len());
+        let ((account, sender_hash), first_index) =
+            (self.hasher.split_account_hash(result.transaction.sender()), self.entries.len());
         let mut add_item = |item: &Item, is_rejection: bool| {
             let ((prefix, fingerprint), start) = (self.hasher.hash_item(account, item), self.values.len() as u32);
-            self.values.extend(fingerprint);
+            self.values.extend_from_slice(&fingerprint);
             self.entries.push((prefix.build_key(is_rejection, location), start..self.values.len() as u32));
         };
         for (_, payment, outcome) in result.list_outcomes() {
@@ -75,13 +85,31 @@ impl TableBuilder {
             // The outcome chain also covers a batch without an entry.
             batch if stores_body && (batch.is_some() || self.entries.len() > first_index) => borrow_record(result),
             Some(_) => StoredRecord::BatchPointer,
-            None => StoredRecord::PlainPointer(self.hasher.hash_sender(result.transaction.sender())),
+            None => StoredRecord::PlainPointer(sender_hash),
         };
         self.add_value(account, location, &record);
     }
 
-    /// Calls `add_result` with a builder and each of `results`, in any order and on several threads, and keeps all entries.
-    pub(crate) fn add_results(
+    /// Calls `add_result` with a builder and each of `results`, in any order and on any thread, and keeps all entries.
+    pub(crate) fn add_results<'a>(
+        &mut self,
+        mut results: impl Iterator<Item = (Location, TransactionResult<'a>)>,
+        add_result: impl Fn(&mut Self, Location, TransactionResult) + Sync,
+    ) {
+        let (start_time, mut operation_count) = (Instant::now(), 0);
+        while let Some((location, result)) = results.next() {
+            add_result(self, location, result);
+            operation_count += result.transaction.count_operations();
+            if operation_count >= OPERATIONS_PER_CLOCK_READING {
+                if start_time.elapsed() > MAX_SERIAL_DURATION {
+                    return self.add_results_concurrently(&Vec::from_iter(results), add_result);
+                }
+                operation_count = 0;
+            }
+        }
+    }
+
+    fn add_results_concurrently(
         &mut self,
         results: &[(Location, TransactionResult)],
         add_result: impl Fn(&mut Self, Location, TransactionResult) + Sync,
@@ -117,6 +145,7 @@ impl TableBuilder {
     pub(crate) fn take_table(&mut self, mut writer: TableWriter) -> Result<Option<Arc<Table>>> {
         let (mut entries, values) = (std::mem::take(&mut self.entries), std::mem::take(&mut self.values));
         entries.sort_unstable_by_key(|entry| entry.0);
+        writer.reserve_entries(entries.len(), values.len());
         for equal_entries in entries.chunk_by(|left, right| left.0 == right.0) {
             let (key, range) = &equal_entries[0];
             let is_shared = equal_entries.len() > 1 && !key.prefix().is_record();

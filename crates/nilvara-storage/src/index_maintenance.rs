@@ -18,7 +18,7 @@ use crate::{
     history::History,
     index::Index,
     index_merge_policy::list_merge_ranges,
-    index_run::{Entry, Run, RunHeader},
+    index_run::{Entry, Run, RunHeader, merge_entries},
     worker::{Worker, WriteFailure},
 };
 
@@ -35,7 +35,7 @@ impl Index {
         let (first_height, last_height) = heights.into_inner();
         let entry_count = blocks.iter().map(|entries| entries.as_ref().len() as u64).sum();
         let header = RunHeader { index_key: self.get_key(), first_height, last_height, level: 0, entry_count };
-        let entries = blocks.iter().map(|entries| entries.as_ref().iter().copied()).kmerge();
+        let entries = merge_entries(blocks.iter().map(|entries| entries.as_ref().iter().copied()));
         Run::create(&self.directory, header, entries, || Ok(())).map(Arc::new)
     }
 
@@ -209,7 +209,7 @@ impl Index {
         };
         let read_error = Cell::new(None);
         let unwrap_batch = |batch: Result<Vec<Entry>>| batch.map_err(|error| read_error.set(Some(error))).ok();
-        let entries = inputs.iter().map(|run| Box::new(run.read_batches().map_while(unwrap_batch).flatten())).kmerge();
+        let entries = merge_entries(inputs.iter().map(|run| run.read_batches().map_while(unwrap_batch).flatten()));
         Run::create(&self.directory, header, entries, || {
             self.require_open()?;
             require_available_bytes(&self.directory, reserved_bytes)?;

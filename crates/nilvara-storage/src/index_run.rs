@@ -13,6 +13,7 @@ use nilvara_types::encode;
 
 use crate::{
     Result,
+    merge_tree::merge_keys,
     record::{Extent, PAGE_BYTES, RecordFile, RecordKind, write_and_open_file},
 };
 
@@ -49,6 +50,11 @@ impl Entry {
     pub fn index(self) -> u32 {
         self.0 as u32 & ((1 << INDEX_BITS) - 1)
     }
+}
+
+/// Merges ascending `sequences`. No entry has all bits set, because a transaction index is below its limit.
+pub fn merge_entries(sequences: impl Iterator<Item = impl Iterator<Item = Entry>>) -> impl Iterator<Item = Entry> {
+    merge_keys(sequences.map(|sequence| sequence.map(|entry| entry.0)).collect()).map(Entry)
 }
 
 /// Returns the part of the ascending `entries` that lies in `range`.
