@@ -1,6 +1,7 @@
 //! The thread that writes the store. Nothing that depends on a write leaves it before the fsync.
 
 use std::{
+    collections::VecDeque,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -11,7 +12,7 @@ use nilvara_core::sync::{SyncInput, VerifiedSnapshot, find_conflict};
 use nilvara_ledger::SnapshotExport;
 use nilvara_network::{Event, Network};
 use nilvara_storage::{Result, SnapshotMetadata, Store};
-use nilvara_types::{CommittedBatch, ConsensusMessage, ExecutedBlock, Payload, PendingReason};
+use nilvara_types::{CommittedBatch, ConsensusMessage, ExecutedBlock, Hash, Payload, PendingReason, split_payload};
 
 use crate::{
     consensus_worker::ConsensusTask, context::Context, ledger_worker::LedgerTask, stored_history::StoredHistory,
@@ -22,6 +23,15 @@ use crate::{
 const PRUNING_INTERVAL: Duration = Duration::from_millis(250);
 /// Before this version, a node can return to a release that cannot read staged payloads.
 const STAGING_BLOCK_VERSION: u8 = 5;
+const STORED_PAYLOAD_COUNT: usize = 16;
+
+/// The number of signed transactions, and the hash of the last. A collision only keeps a payload from being staged.
+type PayloadKey = (usize, Hash);
+
+fn get_payload_key(payload: &Payload) -> Option<PayloadKey> {
+    let transactions = split_payload(payload).0;
+    Some((transactions.len(), transactions.last()?.witness_hash()))
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum BatchOrigin {
@@ -70,6 +80,8 @@ pub struct StorageWorker {
     held_ledger_tasks: Vec<LedgerTask>,
     /// Is written once no other task waits.
     arrived_payload: Option<Payload>,
+    /// Newest first. A payload can arrive again, or after its block is stored.
+    stored_payloads: VecDeque<PayloadKey>,
     /// Whether the engine and sync have delivered different blocks for one height.
     has_rival_batch: bool,
     is_stopping: bool,
@@ -77,7 +89,8 @@ pub struct StorageWorker {
 
 impl StorageWorker {
     pub fn new(context: Arc<Context>, network: Network, store: Store) -> Self {
-        let (held_messages, held_ledger_tasks, arrived_payload, has_rival_batch, is_stopping) = Default::default();
+        let (held_messages, held_ledger_tasks, arrived_payload, stored_payloads, has_rival_batch, is_stopping) =
+            Default::default();
         Self {
             context,
             network,
@@ -85,6 +98,7 @@ impl StorageWorker {
             held_messages,
             held_ledger_tasks,
             arrived_payload,
+            stored_payloads,
             has_rival_batch,
             is_stopping,
         }
@@ -114,7 +128,7 @@ impl StorageWorker {
         match task {
             StorageTask::Persist { signing_state, blocks, messages } => {
                 blocks.iter().try_for_each(|block| self.store.append_block(block))?;
-                self.forget_payload(blocks.iter());
+                self.record_stored_payloads(blocks.iter());
                 // A start with a wrong directory must leave the original trusted. An empty state assigns the disk identity.
                 let is_syncing = self.context.consensus_status.read().withheld_reason == Some(PendingReason::Syncing);
                 if is_syncing && messages.is_empty() && !signing_state.is_empty() {
@@ -169,16 +183,21 @@ impl StorageWorker {
 
     fn stage_payload(&mut self, payload: Payload) -> Result<()> {
         let status = self.context.consensus_status.read().clone();
-        if status.schedules.version.get_value(status.signing.epoch) >= STAGING_BLOCK_VERSION {
+        if status.schedules.version.get_value(status.signing.epoch) >= STAGING_BLOCK_VERSION
+            && get_payload_key(&payload).is_some_and(|key| !self.stored_payloads.contains(&key))
+        {
             self.store.stage_payload(payload)?;
         }
         self.store.commit()
     }
 
-    /// Keeps `arrived_payload` from being written a second time. A wrong guess only costs time.
-    fn forget_payload<'a>(&mut self, mut stored_blocks: impl Iterator<Item = &'a ExecutedBlock>) {
-        self.arrived_payload
-            .take_if(|payload| stored_blocks.any(|executed| executed.payload.first() == payload.first()));
+    fn record_stored_payloads<'a>(&mut self, blocks: impl Iterator<Item = &'a ExecutedBlock>) {
+        for key in blocks.filter_map(|executed| get_payload_key(&executed.payload)) {
+            if !self.stored_payloads.contains(&key) {
+                self.stored_payloads.truncate(STORED_PAYLOAD_COUNT - 1);
+                self.stored_payloads.push_front(key);
+            }
+        }
     }
 
     fn append_batch(&mut self, batch: CommittedBatch, origin: BatchOrigin) -> Result<()> {
@@ -195,7 +214,7 @@ impl StorageWorker {
             }
         }
         self.store.append_finalization(blocks, proof, next_table.as_ref())?;
-        self.forget_payload(blocks.iter().map(|(executed, _)| executed));
+        self.record_stored_payloads(blocks.iter().map(|(executed, _)| executed));
         if origin == (BatchOrigin::Engine { is_final: true }) {
             self.store.append_reported_block(last_header.height, last_header.compute_hash())?;
         }
@@ -227,6 +246,63 @@ impl StorageWorker {
                 crate::phase_log::log_height("stored", batch.proof.headers[0].height);
             }
             self.context.send_to_ledger(task);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilvara_config::NodeConfig;
+    use nilvara_consensus::ConsensusStatus;
+    use nilvara_core::sync::test_history::{TestHistory, create_key};
+    use nilvara_ledger::{Ledger, MempoolLimits};
+    use nilvara_types::{Operation, PublicKey, Signature, Transaction, TransactionBody, encode};
+
+    use super::*;
+    use crate::{runtime::start_network, state_store::StateStore};
+
+    fn create_payload(lane: u16) -> Payload {
+        let create_transaction = |sequence| {
+            let (sender, operations) = (PublicKey([1; 32]), vec![Operation::Noop]);
+            let body = TransactionBody { sender, lane, sequence, expiry_height: 9, fee: 1, operations, nonce: None };
+            Transaction::new(body, Signature::ZERO).unwrap()
+        };
+        Arc::new((0..2_000).map(create_transaction).collect())
+    }
+
+    #[test]
+    fn a_payload_is_staged_once_before_its_block_and_only_from_version_5() {
+        let (history, directory) = (TestHistory::new(100, 4, 1).with_blocks(2, None), tempfile::tempdir().unwrap());
+        let (genesis, key) = (history.genesis.clone(), create_key().public_key());
+        let (store, recovered) = Store::open(directory.path(), &genesis, &key, Default::default()).unwrap();
+        let mut config = NodeConfig { data_directory: directory.path().into(), ..NodeConfig::default() };
+        config.network.listen_address = ([127, 0, 0, 1], 0).into();
+        let network = start_network(&config, &genesis, |_| true).unwrap();
+        let ledger = Ledger::from_genesis(genesis.clone(), &history.balances, MempoolLimits::default()).unwrap();
+        let state = (ledger.reader(), StateStore::open(&config, || {}).unwrap());
+        let (context, _queues) =
+            Context::new(config, genesis, key, store.create_reader(), state, recovered.final_block);
+        let mut worker = StorageWorker::new(context.clone(), network, store);
+        let count_logged_payloads = || {
+            let path = context.store.get_log_directory().join("0000000000-000000000001.log");
+            std::fs::metadata(path).unwrap().len() / encode(&create_payload(0)).len() as u64
+        };
+        worker.stage_payload(create_payload(1)).unwrap();
+        assert_eq!(count_logged_payloads(), 0);
+
+        let mut status = ConsensusStatus::default();
+        status.schedules.version.latest = STAGING_BLOCK_VERSION;
+        *context.consensus_status.write() = status.into();
+        for height in [1, 2] {
+            let payload = create_payload(height as u16);
+            for _ in 0..2 {
+                worker.stage_payload(payload.clone()).unwrap();
+                assert_eq!(count_logged_payloads(), height);
+            }
+            let blocks = vec![ExecutedBlock { payload: payload.clone(), ..history.blocks[&height].clone() }];
+            worker.append_task(StorageTask::Persist { signing_state: vec![1], blocks, messages: Vec::new() }).unwrap();
+            worker.stage_payload(payload).unwrap();
+            assert_eq!(count_logged_payloads(), height);
         }
     }
 }
