@@ -411,6 +411,11 @@ pub enum Effect {
     /// The next certificate waits for signers whose links cannot carry the load, so the node holds back its clients'
     /// transactions for this long. Repeated while that holds.
     ThrottleTransactions(Duration),
+    /// Lets gossip relay a leader's payload on the paths of that leader's prepares. Sent for each new table.
+    SetSigners {
+        epoch: u64,
+        table: Arc<SignerTable>,
+    },
     /// The driver stores the conflict, and replays it at each start. The engine signs and finalizes nothing further.
     Halt(Conflict),
     /// The driver passes it to the operator once the preceding [`Effect::Persist`] is durable.

@@ -100,6 +100,7 @@ impl<E: Engine + ?Sized> Core<E> {
                 Effect::RequestBlock { hash, peer } => (Some(Command::RequestBlock { hash, peer }), None),
                 Effect::Penalize { peer, reason } => (Some(Command::Penalize { peer, reason }), None),
                 Effect::ThrottleTransactions(duration) => (Some(Command::ThrottleTransactions(duration)), None),
+                Effect::SetSigners { epoch, table } => (Some(Command::SetSigners { epoch, table }), None),
                 // The fetch also relays the manifest, so it must not wait for the ledger.
                 Effect::CheckPayload { ref block, source } => {
                     (Some(Command::FetchPayload { block: block.clone(), source }), Some(effect))

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 pub use nilvara_types::Priority;
-use nilvara_types::{Block, ConsensusMessage, Hash, Payload, PayloadDescription, PeerId, Transaction};
+use nilvara_types::{Block, ConsensusMessage, Hash, Payload, PayloadDescription, PeerId, SignerTable, Transaction};
 
 /// The limit on the body of a request.
 pub const MAX_REQUEST_BYTES: usize = 64 << 10;
@@ -106,6 +106,11 @@ pub enum Command {
     ForgetTransactions(Vec<Transaction>),
     /// Releases local transactions as during congestion for this long.
     ThrottleTransactions(Duration),
+    /// Names the current signers, so that a payload's keys can follow the paths of its leader's prepares.
+    SetSigners {
+        epoch: u64,
+        table: Arc<SignerTable>,
+    },
     Prune {
         final_height: u64,
     },

@@ -138,7 +138,12 @@ impl Protocol {
                 self.signatures.publish_echo(context, statement, echo, source);
             }
             Command::Broadcast { message: ConsensusMessage::PayloadNotice(notice), source } => {
-                self.payloads.announce_payload(context, PayloadOwner::from_notice(&notice.payload));
+                let owner = PayloadOwner::from_notice(&notice.payload);
+                self.payloads.announce_payload(
+                    context,
+                    owner,
+                    self.signatures.find_children(context, &owner.leader, source),
+                );
                 let frame = Frame::from_message(ConsensusMessage::PayloadNotice(notice));
                 for slot in context.get_slots().iter() {
                     if Some(context.get_peer(slot).link.peer) != source {
@@ -165,7 +170,12 @@ impl Protocol {
                     return;
                 }
                 if let ConsensusMessage::Block(block) = &message {
-                    self.payloads.announce_payload(context, PayloadOwner::from_block(block));
+                    let owner = PayloadOwner::from_block(block);
+                    self.payloads.announce_payload(
+                        context,
+                        owner,
+                        self.signatures.find_children(context, &owner.leader, source),
+                    );
                 }
                 self.blocks.broadcast_message(message, source);
             }
@@ -207,6 +217,7 @@ impl Protocol {
                 }
                 context.throttle_end_time = context.now + duration;
             }
+            Command::SetSigners { epoch, table } => self.signatures.signer_table = Some((epoch, table)),
             Command::Prune { final_height } => {
                 let retained_height = final_height.saturating_sub(RETAINED_FINAL_HEIGHTS);
                 self.blocks.remove_blocks_below(retained_height);

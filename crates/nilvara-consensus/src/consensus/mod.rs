@@ -84,6 +84,8 @@ pub struct Consensus {
     /// The time of the next poll, and of the next run of the periodic tasks.
     deadline: Duration,
     next_tick_time: Duration,
+    /// The epoch and boundary of the last [`Effect::SetSigners`].
+    shared_table_id: Option<(u64, Hash)>,
     effects: Vec<Effect>,
     is_syncing: bool,
 
@@ -186,6 +188,7 @@ impl Consensus {
             forward_step_time: None,
             deadline: time,
             next_tick_time: time,
+            shared_table_id: None,
             effects: Vec::new(),
             is_syncing: false,
             inbox: Inbox::default(),
@@ -257,6 +260,13 @@ impl Consensus {
 
     fn epoch(&self) -> u64 {
         self.chain.epoch()
+    }
+
+    fn share_signer_table(&mut self) {
+        let (epoch, boundary) = (self.epoch(), self.chain.pool.checkpoint().boundary);
+        if self.shared_table_id.replace((epoch, boundary)) != Some((epoch, boundary)) {
+            self.effects.push(Effect::SetSigners { epoch, table: Arc::new(self.table().clone()) });
+        }
     }
 
     fn table(&self) -> &SignerTable {
@@ -418,6 +428,7 @@ impl Engine for Consensus {
             self.chain.get_position(),
             self.chain.pool.highest_height(),
         );
+        self.share_signer_table();
         self.try_resume();
         self.run_round();
         self.sign_statements();

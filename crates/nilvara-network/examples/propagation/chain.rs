@@ -9,14 +9,15 @@ use std::{
 use foldhash::{HashMap, HashSet};
 use nilvara_network::{Command, Event, Priority};
 use nilvara_types::{
-    Attestation, Block, BlockBody, Certificate, ConsensusMessage, Hash, Payload, PeerId, Phase, Signature, SignerIndex,
-    Statement, Transaction,
+    Attestation, Block, BlockBody, BlockHeader, Certificate, ConsensusMessage, Hash, Payload, PeerId, Phase, Signature,
+    SignerIndex, Statement, Transaction,
 };
 
 use crate::{
     fixtures::{create_attestation, create_block},
     processor::Processor,
     recorder::{Kind, Recorder, get_transaction_key},
+    simulation::create_signer_key,
 };
 
 #[derive(Default)]
@@ -172,6 +173,8 @@ impl Chain {
             {}
         }
         let block = create_block(self.height, body, &transactions);
+        let header = BlockHeader { leader: create_signer_key(leader), ..block.header().clone() };
+        let block = Arc::new(Block::new(header, block.body().clone(), block.signature()).unwrap());
         self.block_heights.insert(block.hash(), self.height);
         let end_time = self.signers[leader].processor.schedule_execution(now, transactions.len());
         self.payloads.push(Arc::new(transactions));

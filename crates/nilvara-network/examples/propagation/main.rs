@@ -13,7 +13,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use chain::Chain;
 use clap::{Parser, ValueEnum};
 use fixtures::{create_transaction, create_vote};
-use nilvara_network::{BlockFrame, ControlFrame, Frame, POLL_INTERVAL, PayloadFrame, Priority};
+use nilvara_network::{BlockFrame, Command, ControlFrame, Frame, POLL_INTERVAL, PayloadFrame, Priority};
 use nilvara_types::{BlockBody, ConsensusMessage, Hash, Heartbeat, Signature, Vote};
 use processor::Processor;
 use rand::{
@@ -21,7 +21,7 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use recorder::{Kind, Recorder, format_latencies, get_transaction_key};
-use simulation::Simulation;
+use simulation::{Simulation, create_signer_table};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -77,6 +77,12 @@ struct Options {
     /// The share of nodes whose processor is 2.5 times slower.
     #[arg(long, default_value_t = 0.1)]
     slow_cpu_share: f64,
+    /// How often a node's uplink pauses, like a VM's tunnel that waits for a core, relative to its network thread.
+    #[arg(long, default_value_t = 0.0)]
+    uplink_pause_factor: f64,
+    /// Makes the busiest origin's processor this many times slower.
+    #[arg(long, default_value_t = 1.0)]
+    busiest_cpu_factor: f64,
     /// Whether admissions wait for the execution of blocks.
     #[arg(long)]
     blocking_execution: bool,
@@ -236,6 +242,11 @@ impl Workload {
                 if node.resume_time <= now {
                     node.resume_time = now + signer.processor.draw_preemption_time(transaction_rate);
                 }
+                if node.uplink_time <= now + POLL_INTERVAL {
+                    let pause =
+                        signer.processor.draw_preemption_time(transaction_rate * self.options.uplink_pause_factor);
+                    node.uplink_time = node.uplink_time.max(now + pause);
+                }
             }
             for (node_index, command) in self.chain.commands.drain(..) {
                 self.simulation.nodes[node_index].protocol.handle_command(command);
@@ -310,10 +321,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let priority = if options.excess { Priority::Excess } else { Priority::Normal };
     let mut chain = Chain::new(Recorder::new(is_measured.collect()), priority);
     let leaders: Vec<_> = honest_nodes.sample(&mut simulation.rng, LEADER_COUNT).copied().collect();
+    let table = create_signer_table(options.nodes);
     for (index, signer) in chain.signers.iter_mut().enumerate() {
         let factor = options.cpu_factor * if simulation.rng.random_bool(options.slow_cpu_share) { 2.5 } else { 1.0 };
+        let factor = if index == honest_nodes[0] { options.cpu_factor * options.busiest_cpu_factor } else { factor };
         signer.processor = Processor::new(factor, options.blocking_execution, simulation.rng.random());
         signer.is_leader = leaders.contains(&index);
+        chain.commands.push((index, Command::SetSigners { epoch: 0, table: table.clone() }));
         // The chain relays instead.
         simulation.nodes[index].is_silent = true;
     }

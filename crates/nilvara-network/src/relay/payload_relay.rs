@@ -32,7 +32,7 @@ const MAX_OFFER_BYTES: usize = 3 << 20;
 const OFFER_LIFETIME: Duration = Duration::from_secs(10);
 /// The time between two announcements of further chunks.
 const AVAILABILITY_INTERVAL: Duration = Duration::from_millis(10);
-/// The keys are pushed over this many hops from the leader, where few copies are duplicates. Other nodes request them.
+/// Keys follow the paths of their leader's prepares. Without those, they are pushed over this many hops, and then requested.
 const KEY_PUSH_HOP_COUNT: u8 = 2;
 /// The keys of a payload with at most this many transactions are pushed over every hop.
 const MAX_FLOODED_KEYS: u32 = 512;
@@ -81,6 +81,8 @@ struct PayloadState {
     subscribers: SlotSet,
     /// The peers that have requested the keys.
     key_subscribers: SlotSet,
+    /// The peers to which the keys are pushed. If present, it replaces `push_hop_count`.
+    key_children: Option<SlotSet>,
     /// Over how many further hops the keys are pushed.
     push_hop_count: u8,
     manifest_holders: SlotSet,
@@ -110,7 +112,7 @@ impl PayloadRelay {
 
     /// Returns the block's state, or `None` if its `transaction_count` is 0 or impossibly large.
     fn activate_block(&mut self, owner: PayloadOwner) -> Option<&mut PayloadState> {
-        let PayloadOwner { hash, payload_id, height, commitment } = owner;
+        let PayloadOwner { hash, payload_id, height, commitment, .. } = owner;
         if !(1..=self.max_payload_bytes / MIN_TRANSACTION_BYTES).contains(&commitment.transaction_count.into()) {
             return None;
         }
@@ -125,9 +127,13 @@ impl PayloadRelay {
         Some(state)
     }
 
-    pub fn announce_payload(&mut self, context: &Context, owner: PayloadOwner) {
+    /// `children` are the peers that this node is the fastest to reach from the leader, if it knows them.
+    pub fn announce_payload(&mut self, context: &Context, owner: PayloadOwner, children: Option<SlotSet>) {
         if let Some(state) = self.activate_block(owner) {
             state.subscribers = context.get_slots();
+            if state.commitment.transaction_count > MAX_FLOODED_KEYS && !context.is_bandwidth_limited() {
+                state.key_children = state.key_children.or(children);
+            }
         }
     }
 
@@ -205,6 +211,7 @@ impl PayloadRelay {
         for state in self.states.values_mut() {
             state.subscribers.remove(slot);
             state.key_subscribers.remove(slot);
+            state.key_children.iter_mut().for_each(|children| children.remove(slot));
             state.informed_slots.remove(slot);
             state.remove_holder(slot);
             state.requests.retain(|(requester, _)| *requester != slot);
@@ -463,25 +470,29 @@ impl PayloadState {
                 holders.insert(slot);
             }
         };
-        let (subscribers, push_hop_count) = (self.subscribers, self.push_hop_count);
-        send_to_others(
-            subscribers,
-            &mut self.manifest_holders,
-            PayloadFrame::Manifest { manifest: manifest.clone(), push_hop_count },
-        );
+        let (subscribers, (push_slots, push_hop_count)) = (self.subscribers, self.get_key_pushes());
+        for (recipients, push_hop_count) in [(push_slots, push_hop_count), (subscribers, 0)] {
+            let frame = PayloadFrame::Manifest { manifest: manifest.clone(), push_hop_count };
+            send_to_others(recipients, &mut self.manifest_holders, frame);
+        }
         if !self.subscribers.difference(self.informed_slots).is_empty() {
             let availability = self.get_assembly().map_or(Availability::Complete, Assembly::compute_availability);
             send_to_others(subscribers, &mut self.informed_slots, PayloadFrame::Availability(availability));
         }
     }
 
+    /// Returns the subscribers that get the keys without a request, and the `push_hop_count` of their manifest.
+    fn get_key_pushes(&self) -> (SlotSet, u8) {
+        match self.key_children {
+            Some(children) => (self.subscribers.intersection(children), 1),
+            None if self.push_hop_count > 0 => (self.subscribers, self.push_hop_count),
+            None => Default::default(),
+        }
+    }
+
     /// Returns whether keys still wait for a send window.
     fn send_keys(&mut self, context: &mut Context, block: Hash) -> bool {
-        let recipients = if self.push_hop_count > 0 {
-            self.subscribers
-        } else {
-            self.subscribers.intersection(self.key_subscribers)
-        };
+        let recipients = self.get_key_pushes().0.union(self.subscribers.intersection(self.key_subscribers));
         let mut is_blocked = false;
         for (segment, segment_index) in self.segments.iter_mut().zip(0..) {
             let Some(keys) = &segment.keys else { continue };

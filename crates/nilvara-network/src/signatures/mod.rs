@@ -10,13 +10,14 @@ pub mod table;
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use nilvara_types::{
-    Attestation, ConsensusMessage, MAX_SIGNERS, PeerId, Phase, Signature, SignerIndex, Statement, VoteEcho,
+    Attestation, ConsensusMessage, MAX_SIGNERS, PeerId, Phase, PublicKey, Signature, SignerIndex, SignerTable,
+    Statement, VoteEcho,
 };
 use parents::Parents;
 use table::{TableId, Tables};
 
 use crate::{
-    context::{Context, Slot, create_slot_table},
+    context::{Context, Slot, SlotSet, create_slot_table},
     gossip::Gossip,
     pulls::Pulls,
     wire::{
@@ -55,6 +56,8 @@ struct UnsentBatch {
 
 pub struct SignatureGossip {
     pub tables: Tables,
+    /// With its epoch.
+    pub signer_table: Option<(u64, Arc<SignerTable>)>,
     peers: Vec<PeerState>,
     parents: Parents,
     pulls: Pulls,
@@ -87,6 +90,7 @@ impl SignatureGossip {
         let (parents, pulls) = (Parents::new(parent_count), Pulls::new(PULL_TIMEOUT_MARGIN));
         Self {
             tables,
+            signer_table: None,
             peers: create_slot_table(),
             parents,
             pulls,
@@ -216,6 +220,18 @@ impl SignatureGossip {
     pub fn replace_parent(&mut self, context: &Context, slot: Slot) {
         self.parents.remove_peer(slot);
         self.filter_time = context.now;
+    }
+
+    /// Returns the peers to which this node pushes the prepares of `key`, or `None` if that is no signer's. A `source` of `None` stands
+    /// for the node's own key.
+    pub fn find_children(&self, context: &Context, key: &PublicKey, source: Option<PeerId>) -> Option<SlotSet> {
+        let (epoch, table) = self.signer_table.as_ref()?;
+        let signer = table.find_index(key)?;
+        let is_child = |slot: &Slot| {
+            let filter = &self.peers[*slot].received_filter;
+            source.is_none() || filter.epoch == *epoch && !filter.prepares.contains(signer.into())
+        };
+        Some(context.get_slots().iter().filter(is_child).collect())
     }
 
     pub fn has_unsent_prepares(&self) -> bool {

@@ -194,3 +194,27 @@ fn prepares_are_relayed_twice_per_cycle_unless_packets_are_scarce() {
         assert_eq!(intervals, [expected_ms].into(), "{phase:?}, is_overloaded: {is_overloaded}");
     }
 }
+
+#[test]
+fn the_keys_of_a_payload_follow_the_paths_of_the_prepares_of_its_leader() {
+    let (node_count, transactions) = (100, create_transactions(0..1000));
+    let mut simulation = connect_nodes(NetworkConfig::default(), node_count);
+    submit_transactions(&mut simulation, 0, &transactions);
+    for node in &mut simulation.nodes {
+        node.protocol
+            .handle_command(Command::SetSigners { epoch: 0, table: simulation::create_signer_table(node_count) });
+    }
+    broadcast_message(&mut simulation, 0, ConsensusMessage::Attestation(create_attestation(1, 0)));
+    trace_run(&mut simulation, 2 * SECOND);
+    let trace = propagate_block(&mut simulation, &transactions, SECOND);
+    assert!((1..node_count).all(|index| trace.has_payload(index, &transactions)));
+    let count_frames = |is_match: fn(&PayloadFrame) -> bool| {
+        trace.frames.iter().filter(|frame| matches!(frame, Frame::Payload(_, frame) if is_match(frame))).count()
+    };
+    let request_count = count_frames(|frame| matches!(frame, PayloadFrame::GetKeys(held) if held.count_ones() == 0));
+    let copy_count = count_frames(|frame| matches!(frame, PayloadFrame::Keys { .. }));
+    assert!(
+        request_count < node_count / 5 && copy_count < node_count * 5 / 2,
+        "{request_count} requests, {copy_count} copies"
+    );
+}

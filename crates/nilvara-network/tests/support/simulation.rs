@@ -6,6 +6,7 @@
 use std::{
     collections::{BTreeMap, HashSet},
     mem,
+    sync::Arc,
     time::Duration,
 };
 
@@ -14,7 +15,7 @@ use nilvara_network::{
     Action, Channel, Command, Event, Frame, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, Link, NodeKey, POLL_INTERVAL, Priority,
     Protocol,
 };
-use nilvara_types::{ConsensusMessage, Hash, PeerId, Statement};
+use nilvara_types::{ConsensusMessage, Hash, PeerId, PublicKey, Signer, SignerTable, Statement};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 const ROUND_TRIP_MS: [[u64; 4]; 4] = [[30, 80, 160, 200], [80, 30, 110, 250], [160, 110, 30, 140], [200, 250, 140, 30]];
@@ -58,9 +59,10 @@ pub struct Node {
     pub megabits: f64,
     /// Includes the packet headers.
     pub sent_bytes: usize,
+    /// When the uplink has sent its queue.
+    pub uplink_time: Duration,
     key: NodeKey,
     start_time: Duration,
-    uplink_time: Duration,
     downlink_time: Duration,
     /// The frames on their way to the downlink, with their sizes.
     travelling_frames: BTreeMap<(Duration, u64), (PeerId, Frame, usize)>,
@@ -156,6 +158,16 @@ impl Node {
             _ => {}
         }
     }
+}
+
+/// The keys ascend with the node's `index`.
+pub fn create_signer_key(index: usize) -> PublicKey {
+    PublicKey(std::array::from_fn(|byte_index| index.to_be_bytes().get(byte_index).copied().unwrap_or(0)))
+}
+
+pub fn create_signer_table(signer_count: usize) -> Arc<SignerTable> {
+    let signers = (0..signer_count).map(|index| Signer { key: create_signer_key(index), weight: 1 }).collect();
+    Arc::new(SignerTable { signers, signer_risk: 0.0, bounds: None })
 }
 
 fn format_address(node_index: usize) -> String {

@@ -67,6 +67,7 @@ impl Cluster {
             | Effect::Send { .. }
             | Effect::RequestBlock { .. }
             | Effect::Penalize { .. }
+            | Effect::SetSigners { .. }
             | Effect::ThrottleTransactions(_) => {
                 unreachable!("the core turns this effect into a command")
             }
