@@ -1,9 +1,11 @@
 //! The recent gossip items, in order of arrival.
 
+mod chunked_queue;
 mod position_index;
 
 use std::{collections::VecDeque, hint::black_box, ops::Range, time::Duration};
 
+use chunked_queue::ChunkedQueue;
 use position_index::PositionIndex;
 
 use crate::{
@@ -86,7 +88,7 @@ impl<T> Entry<T> {
 }
 
 pub struct ItemCache<T> {
-    entries: VecDeque<Entry<T>>,
+    entries: ChunkedQueue<Entry<T>>,
     /// The `is_final` of each entry, so that a scan need not load the final ones.
     final_flags: VecDeque<bool>,
     /// The position of an entry counts all entries inserted before it.
@@ -101,9 +103,9 @@ pub struct ItemCache<T> {
 impl<T: Item> ItemCache<T> {
     pub fn new(max_bytes: usize) -> Self {
         Self {
-            entries: VecDeque::new(),
+            entries: ChunkedQueue::new(),
             final_flags: VecDeque::new(),
-            positions: PositionIndex::new(0),
+            positions: PositionIndex::new(),
             recent_positions: Box::new([(0, 0); RECENT_COUNT]),
             first_position: 0,
             byte_count: 0,
@@ -152,12 +154,7 @@ impl<T: Item> ItemCache<T> {
     }
 
     fn push_entry(&mut self, entry: Entry<T>) {
-        if self.entries.len() >= self.positions.get_capacity() {
-            self.positions = PositionIndex::new(2 * self.entries.len());
-            for (position, entry) in self.get_positions().zip(&self.entries) {
-                self.positions.insert_id(entry.fingerprint as ItemId, self.first_position..position);
-            }
-        }
+        self.positions.reserve_slot(self.get_positions());
         self.positions.insert_id(entry.fingerprint as ItemId, self.get_positions());
         self.final_flags.push_back(entry.is_final);
         self.entries.push_back(entry);
@@ -249,13 +246,13 @@ impl<T: Item> ItemCache<T> {
 
     /// Iterates from the newest entry down to `position`.
     pub fn iter_mut_since(&mut self, position: u64) -> impl Iterator<Item = &mut Entry<T>> {
-        self.entries.range_mut(position.saturating_sub(self.first_position) as usize..).rev()
+        self.entries.iter_mut_reversed(position.saturating_sub(self.first_position) as usize)
     }
 
     /// The same for the entries that are not final.
     pub fn iter_pending_mut_since(&mut self, position: u64) -> impl Iterator<Item = &mut Entry<T>> {
-        let indexes = position.saturating_sub(self.first_position) as usize..;
-        let entries = self.entries.range_mut(indexes.clone()).rev().zip(self.final_flags.range(indexes).rev());
+        let first_index = position.saturating_sub(self.first_position) as usize;
+        let entries = self.entries.iter_mut_reversed(first_index).zip(self.final_flags.iter().rev());
         entries.filter(|(_, is_final)| !**is_final).map(|(entry, _)| entry)
     }
 

@@ -5,7 +5,7 @@
 
 use std::{hash::BuildHasher, hint::black_box, ops::Range};
 
-use foldhash::{HashMap, fast::RandomState};
+use foldhash::{HashMap, quality::RandomState};
 
 use crate::wire::batch::ItemId;
 
@@ -16,35 +16,48 @@ const MAX_LOAD: usize = 3;
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
 struct Bucket {
-    /// Zero in a slot that was never used.
+    /// The hash of each id, or zero in an empty slot.
     tags: [u32; 8],
     /// Modulo 2^32.
     positions: [u32; 8],
 }
 
 pub struct PositionIndex {
-    /// Their number is a power of two.
     buckets: Vec<Bucket>,
     /// The positions of the items whose bucket was full.
     overflow: HashMap<ItemId, u64>,
     hasher: RandomState,
 }
 
+fn select_bucket(tag: u32, bucket_count: usize) -> usize {
+    ((u64::from(tag) * bucket_count as u64) >> 32) as usize
+}
+
 impl PositionIndex {
-    /// Returns an empty index for up to `item_count` items.
-    pub fn new(item_count: usize) -> Self {
-        let buckets = vec![Bucket::default(); item_count.div_ceil(MAX_LOAD).next_power_of_two().max(MIN_BUCKET_COUNT)];
+    pub fn new() -> Self {
+        let buckets = vec![Bucket::default(); MIN_BUCKET_COUNT];
         Self { buckets, overflow: HashMap::default(), hasher: RandomState::default() }
     }
 
-    pub fn get_capacity(&self) -> usize {
-        MAX_LOAD * self.buckets.len()
+    /// Doubles the buckets if `queue` has filled them. Each splits in two by its tags, so no item is loaded.
+    pub fn reserve_slot(&mut self, queue: Range<u64>) {
+        if ((queue.end - queue.start) as usize) < MAX_LOAD * self.buckets.len() {
+            return;
+        }
+        let bucket_count = 2 * self.buckets.len();
+        let split_bucket = |(index, bucket): (usize, &Bucket)| {
+            [2 * index, 2 * index + 1].map(|index| Bucket {
+                tags: bucket.tags.map(|tag| if select_bucket(tag, bucket_count) == index { tag } else { 0 }),
+                positions: bucket.positions,
+            })
+        };
+        self.buckets = self.buckets.iter().enumerate().flat_map(split_bucket).collect();
     }
 
     /// Returns the index of the bucket, and the tag.
     fn locate_id(&self, id: ItemId) -> (usize, u32) {
-        let hash = self.hasher.hash_one(id);
-        (hash as usize & (self.buckets.len() - 1), (hash >> 32) as u32 | 1)
+        let tag = (self.hasher.hash_one(id) >> 32) as u32 | 1;
+        (select_bucket(tag, self.buckets.len()), tag)
     }
 
     /// Loads the buckets of `ids` into the CPU's cache. No branch depends on a load, so the misses overlap.
@@ -100,23 +113,26 @@ mod tests {
     use super::*;
 
     #[test]
-    fn finds_exactly_the_queued_ids_with_full_buckets_and_positions_beyond_32_bits() {
-        let (mut index, mut rng) = (PositionIndex::new(0), StdRng::seed_from_u64(1));
+    fn finds_exactly_the_queued_ids_across_full_buckets_growth_and_positions_beyond_32_bits() {
+        let (mut index, mut rng) = (PositionIndex::new(), StdRng::seed_from_u64(1));
         let (mut ids, mut start, mut max_overflow_count) = (VecDeque::new(), u64::from(u32::MAX) - 5000, 0);
-        for _ in 0..30_000 {
+        for step in 0..30_000 {
             let (id, queue) = (rng.random_range(0..2000), start..start + ids.len() as u64);
             let expected = ids.iter().position(|other| *other == id);
             assert_eq!(index.find_offset(id, queue.clone(), |offset| ids[offset] == id), expected);
             if expected.is_none() {
+                if step > 20_000 {
+                    index.reserve_slot(queue.clone());
+                }
                 index.insert_id(id, queue);
                 ids.push_back(id);
             }
-            if ids.len() > 3 * index.get_capacity() {
+            if ids.len() > 600 {
                 index.remove_id(ids.pop_front().unwrap());
                 start += 1;
             }
             max_overflow_count = max_overflow_count.max(index.overflow.len());
         }
-        assert!((1..=3 * index.get_capacity()).contains(&max_overflow_count), "{max_overflow_count}");
+        assert!(max_overflow_count > 0 && index.overflow.len() < 60, "{max_overflow_count}, {}", index.overflow.len());
     }
 }
