@@ -90,6 +90,8 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
                     Instruction::Stop => return,
                 }
             }
+            // The inputs take milliseconds, which would count as a queue of the links, and shorten the node's part of a cycle.
+            self.protocol.set_time(start_time.elapsed());
             self.protocol.poll();
             self.execute_actions(now, &status);
             if let Some(address) = self.protocol.poll_bootstrap_probe() {

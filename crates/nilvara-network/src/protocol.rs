@@ -311,6 +311,11 @@ impl Protocol {
     }
 
     pub fn handle_frame(&mut self, peer: PeerId, frame: Frame) {
+        self.handle_buffered_frame(peer, frame, self.context.now);
+    }
+
+    /// Handles a frame that has waited for the driver since `arrival_time`.
+    pub fn handle_buffered_frame(&mut self, peer: PeerId, frame: Frame, arrival_time: Duration) {
         let slot = self.context.find_slot(peer);
         let slot = slot.or_else(|| self.peer_manager.handle_first_frame(&mut self.context, peer, &frame));
         self.clear_freed_slots();
@@ -338,7 +343,7 @@ impl Protocol {
             }
             Frame::Transactions(batch) => {
                 if let Some(mark) = batch.mark {
-                    context.get_peer_mut(slot).mark_receiver.handle_mark(now, mark);
+                    context.get_peer_mut(slot).mark_receiver.handle_mark(now, mark, arrival_time);
                 }
                 let item_ids = batch.items.iter().map(|(_, item)| item.compute_item_id());
                 self.transactions.cache.prefetch_entries(item_ids.chain(batch.announcements.iter().map(|&(_, id)| id)));

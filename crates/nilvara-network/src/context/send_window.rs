@@ -35,6 +35,9 @@ const BASE_DELAY_LIFETIME: Duration = Duration::from_secs(10);
 /// An acknowledgement waits for a flush of votes, but not for longer than this.
 const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(40);
 const MAX_UNACKNOWLEDGED_BYTES: u64 = 32 << 10;
+/// A thread that waits for a core is no queue of the link, and a closed window would only give it announcements and requests to
+/// handle. Beyond this time the thread does not keep up, so the sender yields.
+const MAX_IGNORED_BUFFER_TIME: Duration = Duration::from_millis(100);
 
 /// The queueing delay of one direction. It is the lower of two samples, so that one retransmission does not raise it.
 #[derive(Default)]
@@ -212,10 +215,12 @@ pub struct MarkReceiver {
 }
 
 impl MarkReceiver {
-    pub fn handle_mark(&mut self, now: Duration, mark: Mark) {
+    /// The mark has waited for this node's thread since `arrival_time`.
+    pub fn handle_mark(&mut self, now: Duration, mark: Mark, arrival_time: Duration) {
         if mark.sent_bytes > self.latest.sent_bytes {
             self.latest.sent_bytes = mark.sent_bytes;
-            self.latest.delay_ms = (now.as_millis() as u32).wrapping_sub(mark.time_ms) as i32;
+            let arrival_time = arrival_time.max(now.saturating_sub(MAX_IGNORED_BUFFER_TIME));
+            self.latest.delay_ms = (arrival_time.as_millis() as u32).wrapping_sub(mark.time_ms) as i32;
             self.delay.record_sample(now, self.latest.delay_ms);
             self.due_time.get_or_insert(now + MAX_ACKNOWLEDGEMENT_DELAY);
         }
@@ -253,6 +258,19 @@ mod tests {
             estimator.record_sample(Duration::ZERO, 0);
             (0..2).for_each(|_| estimator.record_sample(now, 1_800));
             assert!(estimator.get_queueing_delay(now).as_millis().abs_diff(expected_ms) < 20, "after {idle_seconds} s");
+        }
+    }
+
+    #[test]
+    fn a_wait_for_the_receiving_thread_is_a_queue_only_beyond_a_limit() {
+        for (link_ms, buffer_ms, expected_ms) in [(0, 80, 0), (60, 80, 60), (0, 300, 200)] {
+            let (mut receiver, mut now) = (MarkReceiver::default(), Duration::ZERO);
+            for (index, (link_ms, buffer_ms)) in (1..).zip([(0, 0), (link_ms, buffer_ms), (link_ms, buffer_ms)]) {
+                now = Duration::from_millis(20 * index + link_ms + buffer_ms);
+                let mark = Mark { sent_bytes: index, time_ms: 20 * index as u32 };
+                receiver.handle_mark(now, mark, now - Duration::from_millis(buffer_ms));
+            }
+            assert_eq!(receiver.delay.get_queueing_delay(now).as_millis(), expected_ms);
         }
     }
 

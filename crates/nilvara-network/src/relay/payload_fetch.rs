@@ -394,7 +394,7 @@ mod tests {
                 sent_bytes += 1;
                 for slot in 0..2 {
                     let (now, mark) = (context.now, Mark { sent_bytes, time_ms: u32::wrapping_sub(time_ms, delay_ms) });
-                    context.get_peer_mut(slot).mark_receiver.handle_mark(now, mark);
+                    context.get_peer_mut(slot).mark_receiver.handle_mark(now, mark, now);
                 }
             }
             fetch.poll(&mut context, &mut [0; 2], &mut 0);

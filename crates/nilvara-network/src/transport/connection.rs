@@ -71,6 +71,8 @@ pub struct Connection {
     pub writer: FrameWriter,
     pub creation_time: Duration,
     pub last_read_time: Duration,
+    /// When the latest datagram entered the socket's buffer.
+    pub arrival_time: Duration,
     /// The QUIC frames that had been received at `last_read_time`.
     received_frame_count: u64,
     /// When the pacer releases further datagrams, if it may hold any.
@@ -99,6 +101,7 @@ impl Connection {
             writer,
             creation_time: now,
             last_read_time: now,
+            arrival_time: now,
             received_frame_count: 0,
             pacing_time,
             is_active: true,
@@ -161,7 +164,7 @@ impl Connection {
                     return Err(io::Error::other("the probe is complete"));
                 }
                 (Phase::Closed | Phase::Probing, _) => {}
-                (Phase::Linked, Ok(frame)) => protocol.handle_frame(self.peer, frame),
+                (Phase::Linked, Ok(frame)) => protocol.handle_buffered_frame(self.peer, frame, self.arrival_time),
                 (Phase::Linked, Err(error)) => {
                     let reason = format!("malformed frame: {error}");
                     protocol.handle_command(Command::Penalize { peer: self.peer, reason });

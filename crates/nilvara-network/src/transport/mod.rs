@@ -143,7 +143,7 @@ impl Transport {
             self.connect_link(now, protocol, address, lookup.join().expect("a lookup does not panic"));
         }
         let (instant, mut incoming_count) = (self.start_time + now, 0);
-        for Datagram { source, local_ip, mut bytes } in self.sockets.read_datagrams() {
+        for Datagram { source, local_ip, mut bytes, arrival_time } in self.sockets.read_datagrams() {
             let (decoder, is_restored) = (self.parity_decoders.get_mut(&source), is_parity_datagram(&bytes));
             if is_restored {
                 let Some(restored) = decoder.and_then(|decoder| decoder.restore_datagram(&bytes)) else { continue };
@@ -154,7 +154,7 @@ impl Transport {
             let response = match self.endpoint.handle(instant, source, local_ip, None, bytes, &mut self.buffer) {
                 Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                     if let Some(connection) = self.connections.get_mut(&handle) {
-                        connection.is_active = true;
+                        (connection.is_active, connection.arrival_time) = (true, arrival_time - self.start_time);
                         connection.quic.handle_event(event);
                     }
                     None

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     io::{self, IoSliceMut},
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
-    time::Duration,
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use bytes::BytesMut;
@@ -22,12 +22,16 @@ const MAX_READ_BYTES: u64 = 512 << 10;
 /// Together, the datagrams of one write stay below the 64 KiB limit of segmentation offload.
 const MAX_DATAGRAMS_PER_WRITE: usize = 32;
 pub const MAX_WRITE_BYTES: u64 = 1500 * MAX_DATAGRAMS_PER_WRITE as u64;
+/// The kernel's timestamps are wall times, so a longer wait may be a step of that clock.
+const MAX_BUFFER_TIME: Duration = Duration::from_secs(1);
 const MAX_PROBE_SOCKETS: usize = 4;
 
 pub struct Datagram {
     pub source: SocketAddr,
     pub local_ip: Option<IpAddr>,
     pub bytes: BytesMut,
+    /// When it entered the socket's buffer or, if the kernel does not tell, left it.
+    pub arrival_time: Instant,
 }
 
 struct Socket {
@@ -112,11 +116,20 @@ impl Sockets {
         let mut headers = [RecvMeta::default(); MESSAGES_PER_READ];
         for Socket { socket, state, .. } in self.sockets.iter().chain(self.probe_sockets.values()) {
             while let Ok(message_count) = state.recv(socket.into(), &mut buffers, &mut headers) {
+                let (wall_time, now) = (UNIX_EPOCH.elapsed().unwrap_or_default(), Instant::now());
                 for (header, buffer) in headers.iter().zip(&buffers).take(message_count) {
                     self.received_bytes += header.len.max(1) as u64;
                     let (source, local_ip) = (header.addr, header.dst_ip);
+                    let buffer_time = header.timestamp.and_then(|timestamp| wall_time.checked_sub(timestamp));
+                    let buffer_time = buffer_time.filter(|time| *time < MAX_BUFFER_TIME).unwrap_or_default();
+                    let arrival_time = now.checked_sub(buffer_time).unwrap_or(now);
                     let chunks = buffer[..header.len].chunks(header.stride.max(1));
-                    datagrams.extend(chunks.map(|bytes| Datagram { source, local_ip, bytes: bytes.into() }));
+                    datagrams.extend(chunks.map(|bytes| Datagram {
+                        source,
+                        local_ip,
+                        bytes: bytes.into(),
+                        arrival_time,
+                    }));
                 }
                 let is_drained = message_count < MESSAGES_PER_READ.min(quinn_udp::BATCH_SIZE);
                 if is_drained || self.received_bytes >= max_received_bytes {
