@@ -303,13 +303,16 @@ impl CertificatePool {
 
     /// Returns every signature over `statement` that the pool holds, by ascending signer.
     pub(crate) fn list_signatures(&self, statement: Statement) -> Vec<(SignerIndex, Signature)> {
-        let mut signatures =
-            Vec::from_iter(self.list_attestations(statement).map(|entry| (entry.signer_index, entry.signature)));
-        signatures
-            .extend(self.certificates.get(&statement).iter().flat_map(|certificate| certificate.signatures.iter()));
-        // A stable sort merges the two runs.
-        signatures.sort_by_key(|entry| entry.0);
-        signatures.dedup_by_key(|entry| entry.0);
+        let certified = self.certificates.get(&statement).map_or(&[][..], |certificate| &certificate.signatures);
+        let mut signatures = Vec::with_capacity(certified.len().max(self.count_attestations(&statement)));
+        let mut certified = certified.iter().peekable();
+        for (&index, &signature) in self.tallies.get(&statement).into_iter().flat_map(|tally| &tally.signatures) {
+            while let Some(entry) = certified.next_if(|entry| entry.0 <= index) {
+                signatures.extend(Some(entry).filter(|entry| entry.0 < index));
+            }
+            signatures.push((index, signature));
+        }
+        signatures.extend(certified);
         signatures
     }
 

@@ -11,7 +11,7 @@ pub const NONCES_PER_SALT: u64 = 256;
 pub const MAX_ECHO_DIGESTS: usize = 3;
 
 /// Signer indexes, in the shorter of two encodings.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, std::hash::Hash, BorshSerialize, BorshDeserialize)]
 pub enum SignerSet {
     /// Bit `i % 8` of byte `i / 8` is set for signer `i`.
     Bitmap(Vec<u8>),
@@ -20,7 +20,7 @@ pub enum SignerSet {
 
 impl SignerSet {
     /// `indexes` must ascend.
-    fn new(indexes: Vec<SignerIndex>) -> Self {
+    pub fn new(indexes: Vec<SignerIndex>) -> Self {
         let byte_count = indexes.last().map_or(0, |index| usize::from(index / 8) + 1);
         if size_of_val(indexes.as_slice()) < byte_count {
             return Self::List(indexes);
@@ -37,10 +37,24 @@ impl SignerSet {
         }
     }
 
+    #[inline]
     pub fn has_signer(&self, index: SignerIndex) -> bool {
         match self {
             Self::Bitmap(bytes) => bytes.get(usize::from(index / 8)).is_some_and(|byte| byte >> (index % 8) & 1 == 1),
             Self::List(indexes) => indexes.contains(&index),
+        }
+    }
+
+    /// `other` comes from [`Self::new`].
+    pub fn is_subset(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Bitmap(bytes), Self::Bitmap(others)) => {
+                bytes.iter().zip(others.iter().chain(std::iter::repeat(&0))).all(|(byte, other)| byte & !other == 0)
+            }
+            (Self::Bitmap(_), Self::List(others)) => {
+                others.iter().filter(|index| self.has_signer(**index)).count() == self.count_signers()
+            }
+            (Self::List(indexes), _) => indexes.iter().all(|index| other.has_signer(*index)),
         }
     }
 
@@ -62,7 +76,9 @@ pub struct PrepareDigest {
 impl PrepareDigest {
     /// `prepares` must be in ascending order of their signers.
     pub fn new<'a>(prepares: impl IntoIterator<Item = &'a (SignerIndex, Signature)>) -> Self {
-        let (mut indexes, mut nonces) = (Vec::new(), Vec::new());
+        let prepares = prepares.into_iter();
+        let max_count = prepares.size_hint().1.unwrap_or(0);
+        let (mut indexes, mut nonces) = (Vec::with_capacity(max_count), Vec::with_capacity(16 * max_count));
         for (signer_index, signature) in prepares {
             indexes.push(*signer_index);
             // A signature starts with its random nonce.

@@ -25,14 +25,12 @@ impl Consensus {
                 ConsensusMessage::Certificate(certificate) => self.receive_certificate(source, certificate),
                 ConsensusMessage::Recovery(message) => self.receive_recovery_message(source, &message),
                 ConsensusMessage::Progress(progress) => self.answer_progress(source, &progress),
-                ConsensusMessage::Attestation(attestation) => attestations.push((source, attestation)),
-                ConsensusMessage::Heartbeat(heartbeat) => heartbeats.push((source, heartbeat)),
-                ConsensusMessage::ReportRequest(request) => requests.push((source, request)),
+                ConsensusMessage::Attestation(_) => attestations.push((source, message)),
+                ConsensusMessage::Heartbeat(_) => heartbeats.push((source, message)),
+                ConsensusMessage::ReportRequest(_) => requests.push((source, message)),
             }
         }
-        self.process_signed(attestations, Self::find_attestation_claim, Self::record_attestation);
-        self.process_signed(heartbeats, Self::find_heartbeat_claim, Self::record_heartbeat);
-        self.process_signed(requests, Self::find_request_claim, Self::record_request);
+        self.process_signed(attestations.into_iter().chain(heartbeats).chain(requests));
     }
 
     /// Returns whether `message` can be verified only after a further block or in the next epoch.
@@ -51,14 +49,29 @@ impl Consensus {
         epoch > self.epoch()
     }
 
-    /// Verifies `messages` in one batch and records the valid ones. `find_claim` returns `None` for a useless message.
-    fn process_signed<T>(
-        &mut self,
-        messages: Vec<(PeerId, T)>,
-        find_claim: fn(&Self, PeerId, &T) -> Option<SignatureClaim>,
-        record_message: fn(&mut Self, PeerId, T),
-    ) {
-        let useful = messages.into_iter().filter_map(|entry| Some((find_claim(self, entry.0, &entry.1)?, entry)));
+    /// Returns `None` for a useless message.
+    fn find_claim(&self, source: PeerId, message: &ConsensusMessage) -> Option<SignatureClaim> {
+        match message {
+            ConsensusMessage::Attestation(attestation) => self.find_attestation_claim(attestation),
+            ConsensusMessage::Heartbeat(heartbeat) => self.find_heartbeat_claim(heartbeat),
+            ConsensusMessage::ReportRequest(request) => self.find_request_claim(source, request),
+            _ => None,
+        }
+    }
+
+    fn record_signed(&mut self, source: PeerId, message: ConsensusMessage) {
+        match message {
+            ConsensusMessage::Attestation(attestation) => self.record_attestation(source, attestation),
+            ConsensusMessage::Heartbeat(heartbeat) => self.record_heartbeat(source, heartbeat),
+            ConsensusMessage::ReportRequest(request) => self.record_request(source, request),
+            _ => {}
+        }
+    }
+
+    /// Verifies `messages` and records the valid ones. All kinds share one batch, because the few heartbeats of a poll would
+    /// take five times as long in a batch of their own.
+    fn process_signed(&mut self, messages: impl Iterator<Item = (PeerId, ConsensusMessage)>) {
+        let useful = messages.filter_map(|entry| Some((self.find_claim(entry.0, &entry.1)?, entry)));
         let (claims, messages): (Vec<_>, Vec<_>) = useful.unzip();
         let are_all_valid = self.keyring.verify_claims(&claims);
         let mut offenders = Vec::new();
@@ -67,7 +80,7 @@ impl Consensus {
                 continue;
             }
             if are_all_valid || self.keyring.verify_claims(&[claim]) {
-                record_message(self, source, message);
+                self.record_signed(source, message);
             } else {
                 self.penalize_peer(source, "invalid signature");
                 offenders.push(source);
@@ -107,7 +120,7 @@ impl Consensus {
         self.chain.tree.find_block(&attestation.statement.block).is_some_and(|block| block.stage != Stage::Received)
     }
 
-    fn find_attestation_claim(&self, _source: PeerId, attestation: &Attestation) -> Option<SignatureClaim> {
+    fn find_attestation_claim(&self, attestation: &Attestation) -> Option<SignatureClaim> {
         let key = self.table().signers.get(usize::from(attestation.signer_index))?.key;
         self.chain.pool.is_useful_attestation(attestation, self.is_block_requested(attestation)).then(|| {
             SignatureClaim {

@@ -77,7 +77,7 @@ impl Consensus {
         is_signer && (is_stalled || self.signer.is_next_height_locked(&self.chain))
     }
 
-    pub(super) fn find_heartbeat_claim(&self, _source: PeerId, heartbeat: &Arc<Heartbeat>) -> Option<SignatureClaim> {
+    pub(super) fn find_heartbeat_claim(&self, heartbeat: &Heartbeat) -> Option<SignatureClaim> {
         let is_useful = heartbeat.nonces.len() <= MAX_HEARTBEAT_NONCES
             && self.table().find_index(&heartbeat.key).is_some()
             && self.monitor.is_useful(self.now, heartbeat)

@@ -6,9 +6,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use nilvara_types::{
-    MAX_ECHO_DIGESTS, NONCES_PER_SALT, PrepareDigest, Signature, SignerIndex, Statement, Vote, VoteEcho,
+    MAX_ECHO_DIGESTS, NONCES_PER_SALT, PrepareDigest, Signature, SignerIndex, SignerSet, Statement, Vote, VoteEcho,
 };
 
 /// Echoes on a block count while the attacker cannot have made more attempts than this on it.
@@ -58,12 +58,18 @@ impl EchoPool {
     /// digests are right.
     pub fn verify_echoes(&mut self, statement: &Statement, depth: usize, prepares: &[(SignerIndex, Signature)]) -> u32 {
         let Some(echoes) = self.0.get_mut(statement) else { return 0 };
-        let mut valid_count = 0;
+        let (held_signers, mut valid_count) = (SignerSet::new(prepares.iter().map(|entry| entry.0).collect()), 0);
+        // Most miners hold the same prepares, and a digest of 800 hashes 13 kB.
+        let mut expected_digests = HashMap::default();
         echoes.unverified[depth].retain(|echo| {
             let digest = &echo.digests[depth];
-            let named = prepares.iter().filter(|(index, _)| digest.signers.has_signer(*index));
-            let is_complete = named.clone().count() == digest.signers.count_signers();
-            valid_count += u32::from(is_complete && PrepareDigest::new(named) == *digest);
+            let is_complete = digest.signers.is_subset(&held_signers);
+            if is_complete {
+                let named = prepares.iter().filter(|(index, _)| digest.signers.has_signer(*index));
+                let expected =
+                    expected_digests.entry(digest.signers.clone()).or_insert_with(|| PrepareDigest::new(named));
+                valid_count += u32::from(expected == digest);
+            }
             !is_complete
         });
         valid_count
@@ -110,6 +116,21 @@ mod tests {
         assert_eq!(pool.verify_echoes(&STATEMENT, 0, &prepares[..2]), 0);
         assert_eq!(pool.verify_echoes(&STATEMENT, 0, &create_prepares(&[0, 3, OWN_INDEX, 17])), 1);
         assert_eq!(pool.verify_echoes(&STATEMENT, 0, &prepares), 0);
+    }
+
+    #[test]
+    fn echoes_that_name_the_same_signers_are_checked_each_and_in_either_encoding() {
+        let (sparse_signers, dense_signers) = (vec![OWN_INDEX, 700], Vec::from_iter(0..=700));
+        for (named, held) in [(&sparse_signers, &dense_signers), (&vec![8, OWN_INDEX], &vec![8, OWN_INDEX, 700])] {
+            let (mut pool, mut prepares) = (EchoPool::default(), create_prepares(named));
+            assert!([1, 2].iter().all(|salt| insert_echo(&mut pool, create_echo(*salt, &prepares))));
+            prepares[1].1 = Signature([1; 64]);
+            assert!(insert_echo(&mut pool, create_echo(3, &prepares)));
+            let fewer_signers = Vec::from_iter(held.iter().copied().filter(|index| *index != named[1]));
+            assert_eq!(pool.verify_echoes(&STATEMENT, 0, &create_prepares(&fewer_signers)), 0);
+            assert_eq!(pool.verify_echoes(&STATEMENT, 0, &create_prepares(held)), 2);
+            assert!(pool.list_unverified().is_empty());
+        }
     }
 
     #[test]
