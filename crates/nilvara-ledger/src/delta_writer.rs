@@ -19,9 +19,6 @@ use crate::{
     state::{Delta, Tip},
 };
 
-/// What the encoding of a block's changes reserves for each, beyond twice its old record: the lengths, and a first outcome chain.
-const RESERVED_CHANGE_BYTES: usize = 40;
-
 /// The large variants are boxed, because each payment logs three small ones.
 enum Undo {
     Account(AccountIndex, Box<Account>),
@@ -191,13 +188,13 @@ impl<'a> DeltaWriter<'a> {
     /// Applies the delta to the tip.
     pub fn into_delta(mut self) -> Delta {
         let (parent_globals, segment) = (self.tip.globals, self.tip.window.close_segment());
-        let added_records = Vec::from_iter(segment.iter().flat_map(|segment| segment.list_records()));
-        let mut changes = self.take_changes(added_records.iter().map(|(_, record)| record.as_bytes().len()).sum());
+        let mut changes = self.take_changes();
         changes.push_change(
             Record::new(&create_globals_key(), &encode(&parent_globals)).to_view(),
             &encode(&self.globals),
         );
-        added_records.iter().for_each(|(key, record)| changes.push_addition(key, record.value()));
+        let added_records = segment.iter().flat_map(|segment| segment.list_records());
+        added_records.for_each(|(key, record)| changes.push_addition(&key, record.value()));
         let changes = changes.finish();
         self.tip.overlay.apply_changes(&changes);
         self.tip.globals = self.globals;
@@ -219,7 +216,7 @@ impl<'a> DeltaWriter<'a> {
     pub fn into_records(mut self) -> Vec<Record> {
         self.tip.globals = self.globals;
         self.tip.legacy.iter_mut().for_each(LegacyRows::clear_log);
-        self.take_changes(0).list_new_records().map(RecordView::to_record).collect()
+        self.take_changes().finish().list_new_records().map(RecordView::to_record).collect()
     }
 
     /// Removes the record `old` with `key`, without reading it. This cannot be rolled back.
@@ -228,15 +225,9 @@ impl<'a> DeltaWriter<'a> {
         self.changes.insert(key, Change { old, new });
     }
 
-    /// The result has space for `added_byte_count` more bytes of records.
-    fn take_changes(&mut self, added_byte_count: usize) -> ChangeListBuilder {
-        let count_bytes = |change: &Change| change.old.as_bytes().len() + change.new.as_bytes().len();
-        let change_count = self.accounts.count_accounts() * 33 / 32 + self.changes.len() + 8;
-        let byte_count = 2 * self.accounts.count_parent_bytes()
-            + self.changes.values().map(count_bytes).sum::<usize>()
-            + added_byte_count;
+    fn take_changes(&mut self) -> ChangeListBuilder {
         let mut changes =
-            ChangeListBuilder::with_capacity(change_count, byte_count + RESERVED_CHANGE_BYTES * change_count);
+            ChangeListBuilder::with_capacity(self.accounts.count_accounts() * 33 / 32 + self.changes.len() + 8);
         self.accounts.move_changes(&mut changes);
         self.tip.account_buffer = std::mem::take(&mut self.accounts);
         self.changes.drain().for_each(|(_, Change { old, new })| changes.push_change(old.to_view(), new.value()));

@@ -53,10 +53,6 @@ impl LoadedAccounts {
         self.accounts.len()
     }
 
-    pub fn count_parent_bytes(&self) -> usize {
-        self.parent_records.len()
-    }
-
     #[inline]
     pub fn find_index(&self, address: &PublicKey) -> Option<AccountIndex> {
         let mut indexes = self.indexes.list_values(self.hash_address(address)).map(|&index| AccountIndex(index));

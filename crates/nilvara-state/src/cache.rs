@@ -250,15 +250,14 @@ impl RecordCache {
     pub(crate) fn write_records(&self, list: &ChangeList) {
         let mut unwritten = self.unwritten.write();
         let batch_serial = self.written_serial.load(SeqCst) + unwritten.queued.len() as u32 + 1;
-        let mut positions = list.get_positions().iter();
-        for (hashes, offsets) in list.hashes.chunks(PREFETCH_COUNT).zip(list.offsets.chunks(PREFETCH_COUNT)) {
-            offsets.iter().for_each(|&offset| list.prefetch_new_record(offset));
-            self.prefetch_entries(hashes);
-            for ((&hash, &offset), &position) in hashes.iter().zip(offsets).zip(&mut positions) {
-                let record = list.get_new_record(offset);
-                unwritten.open.push_record(position, record);
-                self.write_entry(hash, record, batch_serial);
-            }
+        let addresses = list.get_positions().iter().copied().zip(list.entries.iter().map(|entry| entry.new));
+        unwritten.open.append_pages(&list.new_pages, addresses);
+        for entries in list.entries.chunks(PREFETCH_COUNT) {
+            entries.iter().for_each(|entry| entry.new.prefetch_record(&list.new_pages));
+            self.prefetch_entries(&Vec::from_iter(entries.iter().map(|entry| entry.hash)));
+            entries
+                .iter()
+                .for_each(|entry| self.write_entry(entry.hash, entry.new.get_record(&list.new_pages), batch_serial));
         }
     }
 

@@ -1,44 +1,49 @@
-//! The changes of one block, in one buffer. Each later step reads them sequentially, and none counts references.
+//! The changes of one block. Each later step reads them sequentially, and none counts references to a record.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use crate::{
     Key, Position, Record, RecordView,
-    memory_prefetch::prefetch_bytes,
-    record::{append_frame, compute_positions, hash_key, split_frame},
+    frame_pages::{FrameAddress, Page, PageWriter},
+    record::{compute_positions, hash_key},
 };
-
-/// The frame of an ordinary account has fewer bytes.
-const PREFETCHED_FRAME_BYTES: usize = 100;
 
 /// Two records with the same key.
 #[derive(Clone, Debug)]
-pub struct Change<R = Record> {
-    pub old: R,
-    pub new: R,
+pub struct Change {
+    pub old: Record,
+    pub new: Record,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct ChangeEntry {
+    /// The result of [`hash_key`].
+    pub hash: u64,
+    pub old: FrameAddress,
+    pub new: FrameAddress,
 }
 
 #[derive(Default)]
 pub struct ChangeListBuilder {
-    bytes: Vec<u8>,
-    offsets: Vec<u32>,
-    hashes: Vec<u64>,
+    entries: Vec<ChangeEntry>,
+    old_pages: PageWriter,
+    new_pages: PageWriter,
 }
 
 impl ChangeListBuilder {
-    pub fn with_capacity(change_count: usize, byte_count: usize) -> Self {
-        let (offsets, hashes) = (Vec::with_capacity(change_count), Vec::with_capacity(change_count));
-        Self { bytes: Vec::with_capacity(byte_count), offsets, hashes }
+    pub fn with_capacity(change_count: usize) -> Self {
+        Self { entries: Vec::with_capacity(change_count), ..Self::default() }
     }
 
     /// Replaces the value of `old`, whose key the list must not have yet, by `new_value`. Ignores an equal value.
     #[inline]
     pub fn push_change(&mut self, old: RecordView, new_value: &[u8]) {
         if old.value() != new_value {
-            self.offsets.push(self.bytes.len().try_into().expect("the changes of a block have less than 4 GiB"));
-            self.hashes.push(hash_key(old.key_bytes()));
-            append_frame(&mut self.bytes, old.key_bytes(), new_value);
-            append_frame(&mut self.bytes, old.as_bytes(), &[]);
+            self.entries.push(ChangeEntry {
+                hash: hash_key(old.key_bytes()),
+                old: self.old_pages.push_record(old.as_bytes(), &[]),
+                new: self.new_pages.push_record(old.key_bytes(), new_value),
+            });
         }
     }
 
@@ -47,26 +52,18 @@ impl ChangeListBuilder {
         self.push_change(key.to_absent_view(), value);
     }
 
-    pub fn list_new_records(&self) -> impl Iterator<Item = RecordView<'_>> {
-        self.offsets.iter().map(|&offset| split_frame(&self.bytes[offset as usize..]).0)
-    }
-
     pub fn finish(self) -> Arc<ChangeList> {
-        let positions = compute_positions(self.list_new_records());
-        let Self { bytes, offsets, hashes } = self;
-        Arc::new(ChangeList { bytes, offsets, hashes, positions })
+        let (old_pages, new_pages) = (self.old_pages.finish(), self.new_pages.finish());
+        Arc::new(ChangeList { entries: self.entries, old_pages, new_pages, positions: OnceLock::new() })
     }
 }
 
 /// Changes with distinct keys.
 pub struct ChangeList {
-    /// For each change, the frame of the new record and then that of the old one.
-    bytes: Vec<u8>,
-    /// Of each change in `bytes`.
-    pub(crate) offsets: Vec<u32>,
-    /// The result of [`hash_key`] for each change.
-    pub(crate) hashes: Vec<u64>,
-    positions: Vec<Position>,
+    pub(crate) entries: Vec<ChangeEntry>,
+    pub(crate) old_pages: Vec<Page>,
+    pub(crate) new_pages: Vec<Page>,
+    positions: OnceLock<Vec<Position>>,
 }
 
 impl ChangeList {
@@ -77,35 +74,15 @@ impl ChangeList {
     }
 
     pub fn count_changes(&self) -> usize {
-        self.offsets.len()
+        self.entries.len()
     }
 
     pub fn list_new_records(&self) -> impl Iterator<Item = RecordView<'_>> {
-        self.offsets.iter().map(|&offset| self.get_new_record(offset))
+        self.entries.iter().map(|entry| entry.new.get_record(&self.new_pages))
     }
 
+    /// Returns the position of each change. The first call computes them.
     pub(crate) fn get_positions(&self) -> &[Position] {
-        &self.positions
-    }
-
-    #[inline]
-    pub(crate) fn get_new_record(&self, offset: u32) -> RecordView<'_> {
-        split_frame(&self.bytes[offset as usize..]).0
-    }
-
-    #[inline]
-    pub(crate) fn get_change(&self, offset: u32) -> Change<RecordView<'_>> {
-        let (new, rest) = split_frame(&self.bytes[offset as usize..]);
-        Change { old: split_frame(rest).0, new }
-    }
-
-    #[inline]
-    pub(crate) fn prefetch_new_record(&self, offset: u32) {
-        prefetch_bytes(self.bytes.as_ptr().wrapping_add(offset as usize), PREFETCHED_FRAME_BYTES);
-    }
-
-    #[inline]
-    pub(crate) fn prefetch_change(&self, offset: u32) {
-        prefetch_bytes(self.bytes.as_ptr().wrapping_add(offset as usize), 2 * PREFETCHED_FRAME_BYTES);
+        self.positions.get_or_init(|| compute_positions(self.list_new_records()))
     }
 }

@@ -6,7 +6,7 @@
 use std::{sync::Arc, thread};
 
 use crate::{
-    Change, ChangeList, MAX_CHUNK_BYTES, Manifest, Node, Position, RecordView,
+    ChangeList, MAX_CHUNK_BYTES, Manifest, Node, Position, RecordView,
     concurrency::start_task,
     manifest::ChunkSummary,
     multiset_hash::{Digest, ElementKey, MultisetHash, SUM_BYTES, derive_element_keys},
@@ -87,14 +87,20 @@ fn find_leaf(leaves: &[Leaf], position: Position) -> usize {
 fn update_leaves(leaves: &mut [Leaf], list: &ChangeList, direction: Direction) {
     let positions = leaves[0].node.start..=leaves[leaves.len() - 1].node.get_last();
     let starts = Vec::from_iter(leaves.iter().map(|leaf| leaf.node.start));
-    let changes = list.get_positions().iter().zip(&list.offsets).filter(|change| positions.contains(change.0));
+    let changes = list.get_positions().iter().zip(&list.entries).filter(|change| positions.contains(change.0));
     let find_index = |position| starts.partition_point(|start| start <= position) - 1;
-    let changes = Vec::from_iter(changes.map(|(position, &offset)| (find_index(position) as u32, offset)));
+    let changes = Vec::from_iter(changes.map(|(position, entry)| (find_index(position) as u32, entry.old, entry.new)));
     for changes in changes.chunks(PREFETCH_COUNT) {
-        changes.iter().for_each(|change| list.prefetch_change(change.1));
-        let records = Vec::from_iter(changes.iter().map(|change| match (list.get_change(change.1), direction) {
-            (Change { old, new }, Direction::Apply) => [old, new],
-            (Change { old, new }, Direction::Revert) => [new, old],
+        for (_, old, new) in changes {
+            old.prefetch_record(&list.old_pages);
+            new.prefetch_record(&list.new_pages);
+        }
+        let records = Vec::from_iter(changes.iter().map(|(_, old, new)| {
+            let (old, new) = (old.get_record(&list.old_pages), new.get_record(&list.new_pages));
+            match direction {
+                Direction::Apply => [old, new],
+                Direction::Revert => [new, old],
+            }
         }));
         let keys = derive_element_keys(records.as_flattened().iter().copied());
         for (index, (records, keys)) in records.into_iter().zip(keys.as_chunks().0).enumerate() {

@@ -240,7 +240,7 @@ mod tests {
                 thread::yield_now();
                 hasher.collect_results();
             }
-            let record_bytes = create_list(0, 1).get_new_record(0).count_chunk_bytes();
+            let record_bytes = create_list(0, 1).list_new_records().next().unwrap().count_chunk_bytes();
             assert_eq!(hasher.commitment.count_bytes(), record_bytes * (1_000 + change_count as u64));
         }
     }

@@ -5,10 +5,13 @@ use std::{collections::BTreeMap, sync::Arc};
 use crate::{
     Backend, Manifest, Node, Record, RecordSet, Result, Store, WriteBatch,
     commitment::{Commitment, Leaf, build_leaves},
+    frame_pages::PageWriter,
     record::{PositionedRecord, compute_positions, merge_records},
 };
 
 const BATCH_MEMORY_BYTES: usize = 128 << 20;
+/// One [`PageWriter`] holds this many records of any length.
+const MAX_APPENDED_RECORD_COUNT: usize = 1 << 15;
 
 pub struct BulkLoader {
     /// Or the first error, which [`Self::finish`] returns.
@@ -48,7 +51,13 @@ impl BulkLoader {
     }
 
     fn append_records(&mut self, records: Vec<PositionedRecord>) {
-        records.iter().for_each(|(position, record)| self.batch.push_record(*position, record.to_view()));
+        for records in records.chunks(MAX_APPENDED_RECORD_COUNT) {
+            let mut pages = PageWriter::default();
+            let addresses = Vec::from_iter(
+                records.iter().map(|(position, record)| (*position, pages.push_record(record.as_bytes(), &[]))),
+            );
+            self.batch.append_pages(&pages.finish(), addresses.into_iter());
+        }
         if self.batch.memory_bytes > BATCH_MEMORY_BYTES {
             self.queue_batch();
         }

@@ -25,6 +25,7 @@ mod change_list;
 mod commitment;
 mod concurrency;
 mod disk;
+mod frame_pages;
 mod hasher;
 mod import;
 mod manifest;

@@ -4,14 +4,16 @@ use std::{collections::VecDeque, sync::Arc};
 
 use crate::{
     ChangeList, Key, ProbingTable, RecordView,
+    change_list::ChangeEntry,
+    frame_pages::{FrameAddress, Page},
     record::{PREFETCH_COUNT, hash_key},
 };
 
 /// Where the applied lists have a record.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Location {
     list_serial: u32,
-    offset: u32,
+    address: FrameAddress,
 }
 
 #[derive(Default)]
@@ -36,7 +38,7 @@ impl Overlay {
     /// Like [`Self::find_record`] for each of `keys`, whose cache misses overlap.
     pub fn find_records(&self, keys: &[Key]) -> Vec<Option<RecordView<'_>>> {
         let hashes = Vec::from_iter(keys.iter().map(|key| hash_key(key.as_bytes())));
-        self.prefetch_entries(&hashes);
+        self.prefetch_entries(hashes.iter().copied());
         hashes.into_iter().zip(keys).map(|(hash, key)| self.find_by_hash(hash, key)).collect()
     }
 
@@ -45,15 +47,15 @@ impl Overlay {
         let (list_serial, mut replaced_entries) = (self.get_next_serial(), Vec::new());
         self.branch.push_back(list.clone());
         self.locations.reserve_values(list.count_changes());
-        for (hashes, offsets) in list.hashes.chunks(PREFETCH_COUNT).zip(list.offsets.chunks(PREFETCH_COUNT)) {
-            self.prefetch_entries(hashes);
-            for (&hash, &offset) in hashes.iter().zip(offsets) {
+        for entries in list.entries.chunks(PREFETCH_COUNT) {
+            self.prefetch_entries(entries.iter().map(|entry| entry.hash));
+            for &ChangeEntry { hash, new: address, .. } in entries {
                 let has_same_key = |other: &Location| {
-                    let other_record = get_list(&self.branch, self.first_serial, other).get_new_record(other.offset);
-                    other_record.key_bytes() == list.get_new_record(offset).key_bytes()
+                    let other_record = other.address.get_record(get_pages(&self.branch, self.first_serial, other));
+                    other_record.key_bytes() == address.get_record(&list.new_pages).key_bytes()
                 };
                 let replaced =
-                    self.locations.replace_value(hash as u32, Location { list_serial, offset }, has_same_key);
+                    self.locations.replace_value(hash as u32, Location { list_serial, address }, has_same_key);
                 replaced_entries.extend(replaced.map(|location| (hash as u32, location)));
             }
         }
@@ -89,31 +91,31 @@ impl Overlay {
     #[inline]
     fn find_by_hash(&self, hash: u64, key: &Key) -> Option<RecordView<'_>> {
         (self.locations.list_values(hash as u32))
-            .map(|location| get_list(&self.branch, self.first_serial, location).get_new_record(location.offset))
+            .map(|location| location.address.get_record(get_pages(&self.branch, self.first_serial, location)))
             .find(|record| record.key_bytes() == key.as_bytes())
     }
 
-    fn prefetch_entries(&self, hashes: &[u64]) {
-        hashes.iter().for_each(|&hash| self.locations.prefetch_slots(hash as u32));
-        for location in hashes.iter().filter_map(|&hash| self.locations.list_values(hash as u32).next()) {
-            get_list(&self.branch, self.first_serial, location).prefetch_new_record(location.offset);
+    fn prefetch_entries(&self, hashes: impl Iterator<Item = u64> + Clone) {
+        hashes.clone().for_each(|hash| self.locations.prefetch_slots(hash as u32));
+        for location in hashes.filter_map(|hash| self.locations.list_values(hash as u32).next()) {
+            location.address.prefetch_record(get_pages(&self.branch, self.first_serial, location));
         }
     }
 
     /// Removes the entries of `list` that no later list has replaced. Reads no record.
     fn remove_locations(&mut self, list: &ChangeList, list_serial: u32) {
-        for (hashes, offsets) in list.hashes.chunks(PREFETCH_COUNT).zip(list.offsets.chunks(PREFETCH_COUNT)) {
-            hashes.iter().for_each(|&hash| self.locations.prefetch_slots(hash as u32));
-            for (&hash, &offset) in hashes.iter().zip(offsets) {
-                self.locations.remove_value(hash as u32, |&other| other == Location { list_serial, offset });
+        for entries in list.entries.chunks(PREFETCH_COUNT) {
+            entries.iter().for_each(|entry| self.locations.prefetch_slots(entry.hash as u32));
+            for &ChangeEntry { hash, new: address, .. } in entries {
+                self.locations.remove_value(hash as u32, |&other| other == Location { list_serial, address });
             }
         }
     }
 }
 
 #[inline]
-fn get_list<'a>(branch: &'a VecDeque<Arc<ChangeList>>, first_serial: u32, location: &Location) -> &'a ChangeList {
-    &branch[location.list_serial.wrapping_sub(first_serial) as usize]
+fn get_pages<'a>(branch: &'a VecDeque<Arc<ChangeList>>, first_serial: u32, location: &Location) -> &'a [Page] {
+    &branch[location.list_serial.wrapping_sub(first_serial) as usize].new_pages
 }
 
 #[cfg(test)]

@@ -23,6 +23,8 @@ pub(crate) const FRAME_BYTES: usize = 2;
 
 /// This many records are prefetched together. They stay in the L1 or L2 cache until they are used.
 pub(crate) const PREFETCH_COUNT: usize = 128;
+/// The memory of a cached record beyond its bytes: the rounding of its allocation, and an entry of a hash table.
+pub(crate) const OVERHEAD_BYTES: usize = 64;
 /// Holds an account with its outcome chain and about six cells.
 const MAX_INLINE_BYTES: usize = 126;
 
@@ -97,7 +99,12 @@ fn get_member(key: &[u8]) -> u32 {
 }
 
 fn create_position(key: &[u8], group_hash: &[u8; 32]) -> Position {
-    let prefix = u64::from_be_bytes(*group_hash.first_chunk().expect("a hash has 32 bytes"));
+    join_position(u64::from_be_bytes(*group_hash.first_chunk().expect("a hash has 32 bytes")), key)
+}
+
+/// Returns the position of `key`, which starts with `prefix`.
+#[inline]
+pub(crate) fn join_position(prefix: u64, key: &[u8]) -> Position {
     Position::from(prefix) << 64 | Position::from(get_member(key)) << 32
 }
 
@@ -236,10 +243,9 @@ impl<B: AsRef<[u8]>> Record<B> {
         if self.is_present() { (FRAME_BYTES + self.as_bytes().len()) as u64 } else { 0 }
     }
 
-    /// Includes the rounding of an allocation, and an entry of a hash table.
     #[inline]
     pub(crate) fn estimate_memory(&self) -> usize {
-        self.as_bytes().len() + 64
+        self.as_bytes().len() + OVERHEAD_BYTES
     }
 }
 
@@ -266,12 +272,11 @@ pub(crate) fn append_frame(bytes: &mut Vec<u8>, prefix: &[u8], value: &[u8]) {
     bytes.extend_from_slice(value);
 }
 
-/// Returns the record of the frame at the start of `bytes`, and the bytes after it.
+/// Returns the record of the frame at the start of `bytes`.
 #[inline]
-pub(crate) fn split_frame(bytes: &[u8]) -> (RecordView<'_>, &[u8]) {
+pub(crate) fn read_frame(bytes: &[u8]) -> RecordView<'_> {
     let (length, rest) = bytes.split_first_chunk::<FRAME_BYTES>().expect("a frame starts with its length");
-    let (record, rest) = rest.split_at(u16::from_le_bytes(*length).into());
-    (Record(record), rest)
+    Record(&rest[..u16::from_le_bytes(*length).into()])
 }
 
 /// A record with its position. Chunks and stores order records like these pairs.

@@ -42,6 +42,7 @@ impl RecordSet {
     /// need not exclude them for longer.
     pub fn apply_changes(&mut self, lists: &[Arc<ChangeList>], publish: impl FnOnce(&mut dyn FnMut())) {
         self.queue_full_batch();
+        lists.iter().for_each(|list| _ = list.get_positions());
         lists.iter().for_each(|list| self.hasher.finalize_changes(list));
         let mut lists = lists.iter();
         publish(&mut || lists.by_ref().for_each(|list| self.cache.write_records(list)));

@@ -12,8 +12,8 @@ use std::{
 use crate::{
     Key, Position, Record, RecordView,
     commitment::Leaf,
-    memory_prefetch::prefetch_bytes,
-    record::{PositionedRecord, append_frame, merge_records, split_frame},
+    frame_pages::{FrameAddress, Page},
+    record::{FRAME_BYTES, OVERHEAD_BYTES, PositionedRecord, join_position, merge_records},
 };
 
 pub type Result<T, E = StoreError> = std::result::Result<T, E>;
@@ -100,7 +100,8 @@ const LOG_BITS: u32 = 8;
 /// Changed records, and the leaves of the commitment after those changes.
 pub struct WriteBatch {
     /// By the first bits of the position, so that a scan reads few of them. Each is in the order of the changes.
-    logs: Vec<Log>,
+    logs: Vec<Vec<LogEntry>>,
+    pages: Vec<Page>,
     pub(crate) leaves: Vec<Leaf>,
     pub(crate) memory_bytes: usize,
     is_written: AtomicBool,
@@ -109,7 +110,8 @@ pub struct WriteBatch {
 impl Default for WriteBatch {
     fn default() -> Self {
         Self {
-            logs: vec![Log::default(); 1 << LOG_BITS],
+            logs: vec![Vec::new(); 1 << LOG_BITS],
+            pages: Vec::new(),
             leaves: Vec::new(),
             memory_bytes: 0,
             is_written: false.into(),
@@ -121,47 +123,56 @@ fn get_log_index(position: Position) -> usize {
     (position >> (Position::BITS - LOG_BITS)) as usize
 }
 
-#[derive(Clone, Default)]
-struct Log {
-    /// The position of each record, plus the offset of its frame in the 32 bits that every position has zero.
-    entries: Vec<Position>,
-    frames: Vec<u8>,
+fn get_prefix(position: Position) -> u64 {
+    (position >> 64) as u64
 }
 
-impl Log {
-    fn list_records(&self, positions: RangeInclusive<Position>) -> impl Iterator<Item = (Position, RecordView<'_>)> {
-        let entries = self.entries.iter().map(|&entry| (entry >> 32 << 32, entry as u32 as usize));
-        (entries.filter(move |entry| positions.contains(&entry.0)))
-            .map(|(position, offset)| (position, split_frame(&self.frames[offset..]).0))
-    }
+#[derive(Clone, Copy)]
+struct LogEntry {
+    position_prefix: u64,
+    /// `address` is relative to this index of [`WriteBatch::pages`].
+    first_page_index: u32,
+    address: FrameAddress,
 }
 
 impl WriteBatch {
-    #[inline]
-    pub(crate) fn push_record(&mut self, position: Position, record: RecordView) {
-        self.memory_bytes += record.estimate_memory();
-        let Log { entries, frames } = &mut self.logs[get_log_index(position)];
-        entries.push(position | Position::from(u32::try_from(frames.len()).expect("a log has less than 4 GiB")));
-        append_frame(frames, record.as_bytes(), &[]);
-        // The processor follows far fewer streams than there are logs.
-        prefetch_bytes(frames.as_ptr_range().end.wrapping_add(64), 65);
-        prefetch_bytes(entries.as_ptr_range().end.cast(), 1);
+    /// Adds all records of `pages`, which are at `addresses`.
+    pub(crate) fn append_pages(&mut self, pages: &[Page], addresses: impl Iterator<Item = (Position, FrameAddress)>) {
+        let first_page_index = self.pages.len().try_into().expect("a batch has fewer than 2^32 pages");
+        for (position, address) in addresses {
+            self.logs[get_log_index(position)].push(LogEntry {
+                position_prefix: get_prefix(position),
+                first_page_index,
+                address,
+            });
+            self.memory_bytes += OVERHEAD_BYTES - FRAME_BYTES;
+        }
+        self.memory_bytes += pages.iter().map(|page| page.len()).sum::<usize>();
+        self.pages.extend_from_slice(pages);
     }
 
     /// Yields the changes at `positions`, those of one key oldest first.
     pub(crate) fn list_changes(&self, positions: RangeInclusive<Position>) -> impl Iterator<Item = PositionedRecord> {
         let logs = &self.logs[get_log_index(*positions.start())..=get_log_index(*positions.end())];
-        let changes = logs.iter().flat_map(move |log| log.list_records(positions.clone()));
+        let prefixes = get_prefix(*positions.start())..=get_prefix(*positions.end());
+        let entries = logs.iter().flatten().filter(move |entry| prefixes.contains(&entry.position_prefix));
+        let changes = entries.map(|entry| self.read_entry(entry)).filter(move |change| positions.contains(&change.0));
         changes.map(|(position, record)| (position, record.to_record()))
     }
 
     /// Yields the last record of each key in ascending order. An absent one removes its key.
     pub fn list_records(&self) -> impl Iterator<Item = (Position, RecordView<'_>)> {
         self.logs.iter().flat_map(|log| {
-            let mut records = Vec::from_iter(log.list_records(0..=Position::MAX));
+            log.iter().for_each(|entry| entry.address.prefetch_record(&self.pages[entry.first_page_index as usize..]));
+            let mut records = Vec::from_iter(log.iter().map(|entry| self.read_entry(entry)));
             merge_records(&mut records);
             records
         })
+    }
+
+    fn read_entry(&self, entry: &LogEntry) -> (Position, RecordView<'_>) {
+        let record = entry.address.get_record(&self.pages[entry.first_page_index as usize..]);
+        (join_position(entry.position_prefix, record.key_bytes()), record)
     }
 
     pub fn is_written(&self) -> bool {
