@@ -138,7 +138,8 @@ impl Pacemaker {
         self.round =
             Some(Round::new(*context.timing, position, start_time, self.is_in_backoff(), delay, expected_leaders));
         self.update_order(context);
-        self.notice_schedule.record_round_start(context.now, position.1);
+        let prepare_time = context.tree.tip().get_prepare_time().unwrap_or(context.now);
+        self.notice_schedule.record_round_start(context.now, position.1, prepare_time);
         let blocks =
             context.tree.list_blocks(position.1.saturating_sub(context.parameters.late_vote_heights)..position.1);
         self.held_vote_counts.retain(|(height, _)| height + 1 == position.1);
