@@ -13,7 +13,7 @@ use crate::{DelayMode, workload::LEDGER_MANIFEST};
 impl Cluster {
     pub(super) fn build_payload(&mut self, index: usize, request: &PayloadRequest) {
         let min_time = self.now.saturating_sub(self.options.get_delay_bound());
-        let early_payload = self.get_process(index).early_payload.take().filter(|(parent, time, _)| {
+        let early_payload = self.get_process(index).early_payload.filter(|(parent, time, _)| {
             *parent == request.parent && *time > min_time && matches!(request.content, PayloadContent::Mempool { .. })
         });
         let (commitment, build_time) = match early_payload {
@@ -31,16 +31,15 @@ impl Cluster {
             PayloadRequest { request_id, parent, height, version, timestamp_ms, fee_change, rewarded_miners, content };
         let (commitment, build_time) = self.select_payload(index, &request);
         if commitment.transaction_count > 0 {
-            let PayloadCommitment { transaction_count, transactions_root, .. } = commitment;
-            let leader = self.nodes[index].key;
-            let payload = PayloadDescription { height, parent, leader, transaction_count, transactions_root };
-            self.workload.bind_payload_id(payload.compute_id(), &commitment);
             self.get_process(index).early_payload = Some((parent, self.now + build_time, commitment));
             self.schedule_event(index, build_time, LocalEvent::Input(Input::EarlyPayloadBuilt { parent, commitment }));
         }
     }
 
     pub(super) fn publish_early_payload(&mut self, index: usize, payload: PayloadDescription) {
+        let early_payload = self.get_process(index).early_payload;
+        let Some((.., commitment)) = early_payload.filter(|entry| entry.0 == payload.parent) else { return };
+        self.workload.bind_payload_id(payload.compute_id(), &commitment);
         let transactions = self.workload.list_transactions(&payload.compute_id());
         self.execute_command(index, Command::PublishEarlyPayload { payload, transactions });
     }
