@@ -133,11 +133,13 @@ impl Backfill {
             self.state = BackfillState::NoSpace;
             return;
         }
+        let is_gap_offered = history.find_missing_heights_below(gap_height + 1).is_some()
+            && downloader.sources.values().any(|source| source.status.holds_block(gap_height));
         self.state = match (missing_heights, &heights) {
             (None, _) => BackfillState::Complete,
             // A repair says nothing about the blocks below the first height, and may never succeed.
             (Some(heights), _) if *heights.start() >= history.get_first_height() => self.state,
-            (_, None) => BackfillState::NoSource,
+            (_, None) if is_gap || !is_gap_offered => BackfillState::NoSource,
             _ if self.failure_count >= MAX_FAILURE_COUNT => BackfillState::Failing,
             _ => BackfillState::Fetching,
         };

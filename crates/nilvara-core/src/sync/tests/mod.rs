@@ -533,6 +533,21 @@ fn the_backfill_state_is_failing_while_a_peer_withholds_the_blocks_that_it_claim
 }
 
 #[test]
+fn a_repair_without_a_source_keeps_the_backfill_state_of_a_gap_that_a_peer_offers() {
+    let complete = TestHistory { fetches_old_blocks: true, ..TestHistory::new(50, 16, 1) }.with_blocks(120, None);
+    let mut own = TestHistory { lost_heights: 5..6, ..complete.clone() };
+    own.prune_below(101);
+    for (first_height, lacks_source) in [(60, false), (101, true)] {
+        let mut source = complete.clone();
+        source.prune_below(first_height);
+        let mut driver = Driver::new(own.clone(), vec![create_honest_peer(&source)], |_| ());
+        driver.run_until(10, |_| false);
+        let state = driver.synchronizer.get_backfill_state();
+        assert_eq!(state == nilvara_types::BackfillState::NoSource, lacks_source, "{first_height}");
+    }
+}
+
+#[test]
 fn a_node_catches_up_with_peers_that_have_pruned_over_10000_heights_of_its_epoch() {
     let empty = TestHistory::new(10_400, 16, 1);
     let mut source = empty.clone().with_blocks(10_450, None);
