@@ -399,8 +399,8 @@ impl Protocol {
             self.signatures.handle_penalty(context, slot);
         }
         for slot in context.update_silent_slots().iter() {
-            self.transactions.trees.replace_parent(context, slot);
-            self.signatures.replace_parent(context, slot);
+            self.transactions.handle_silence(context, slot);
+            self.signatures.handle_silence(context, slot);
         }
 
         // A compact block or certificate must follow the votes and attestations to which it refers.

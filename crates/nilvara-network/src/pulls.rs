@@ -162,6 +162,14 @@ impl Pulls {
         }
     }
 
+    /// Ends the wait for the responses of the silent `slot`.
+    pub fn expire_requests(&mut self, now: Duration, slot: Slot) {
+        for (&id, pull) in self.pulls.iter_mut().filter(|(_, pull)| pull.get_requested_slot() == Some(slot)) {
+            pull.due_time = now;
+            self.timers.entry(now).or_default().push(id);
+        }
+    }
+
     /// Returns the requests to send. `is_missing` tells whether an item is still needed. With `is_paused`, each peer
     /// has at most [`PAUSED_REQUEST_LIMIT`] unanswered requests.
     pub fn poll(
@@ -185,8 +193,9 @@ impl Pulls {
                 self.providers[pull.first_announcer].first_announcement_count -= 1;
             }
         }
-        let mut slots =
-            Vec::from_iter(context.get_slots().iter().filter(|&slot| !self.providers[slot].ready_ids.is_empty()));
+        let mut slots = Vec::from_iter(
+            context.get_responsive_slots().iter().filter(|&slot| !self.providers[slot].ready_ids.is_empty()),
+        );
         slots.sort_by_key(|&slot| context.estimate_response_time(slot));
         let max_request_count = if is_paused { PAUSED_REQUEST_LIMIT } else { MAX_REQUEST_LIMIT };
         let (path_factor, mut requests) = (context.get_path_factor(), Vec::new());
@@ -223,7 +232,7 @@ impl Pulls {
         let Some(pull) = self.pulls.get_mut(&id).filter(|pull| pull.due_time == due_time) else { return };
         if let State::Requested { slot, request_time } = pull.state {
             let provider = &mut self.providers[slot];
-            if pull.requested_slots.contains(slot) {
+            if pull.requested_slots.contains(slot) && !context.get_silent_slots().contains(slot) {
                 // A peer that still answers earlier requests is slow, and a second request would only add load.
                 let timeout = context.compute_timeout(slot, self.timeout_margin);
                 pull.due_time = provider.response_time.clamp(request_time, request_time + timeout) + timeout;

@@ -205,6 +205,10 @@ impl Context {
         self.silent_slots
     }
 
+    pub fn get_responsive_slots(&self) -> SlotSet {
+        self.slots.difference(self.silent_slots)
+    }
+
     /// Returns the peers that have become silent since the last call. Behind a full link, frames are late and not missing.
     pub fn update_silent_slots(&mut self) -> SlotSet {
         let newest_time = self.slots.iter().map(|slot| self.get_peer(slot).last_frame_time).max().unwrap_or_default();

@@ -87,8 +87,7 @@ impl LocalQueue {
             self.is_blocked = false;
             return Vec::new();
         }
-        let responsive_slots = context.get_slots().difference(context.get_silent_slots());
-        let windows = responsive_slots.iter().map(|slot| (slot, &context.get_peer(slot).send_window));
+        let windows = context.get_responsive_slots().iter().map(|slot| (slot, &context.get_peer(slot).send_window));
         if context.path_jump_time > self.release_time {
             self.allowance.remove_limit();
         }

@@ -312,6 +312,12 @@ impl<T: Item> Gossip<T> {
         self.requested_ids[slot] = Default::default();
     }
 
+    /// Stops waiting for the pushes and responses of the silent `slot`.
+    pub fn handle_silence(&mut self, context: &Context, slot: Slot) {
+        self.trees.replace_parent(context, slot);
+        self.pulls.expire_requests(context.now, slot);
+    }
+
     pub fn has_unsent_items(&self) -> bool {
         !self.unsent_ids.is_empty() || !self.local_queues.iter().all(LocalQueue::is_idle) || !self.outbox.is_empty()
     }

@@ -160,9 +160,8 @@ impl TreeTable {
 
     /// Moves each tree in use from the silent `slot` to its rival or its earliest announcer. A repair may move it again at once.
     pub fn replace_parent(&mut self, context: &Context, slot: Slot) {
-        let responsive_slots = context.get_slots().difference(context.get_silent_slots());
         for (&id, tree) in self.trees.iter_mut().filter(|(_, tree)| tree.parent == Some(slot)) {
-            let candidates = responsive_slots.difference(tree.children);
+            let candidates = context.get_responsive_slots().difference(tree.children);
             let parent =
                 tree.rival.filter(|rival| candidates.contains(*rival)).or(tree.leads.find_earliest_slot(candidates));
             if let Some(parent) = parent.filter(|_| context.now < tree.idle_time) {

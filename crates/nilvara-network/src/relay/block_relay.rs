@@ -272,7 +272,13 @@ impl BlockRelay {
                 return true;
             }
             let candidates = request.untried_slots.intersection(context.get_slots()).iter();
-            let rank_slot = |&slot: &Slot| (Some(slot) != request.preferred_slot, context.get_round_trip(slot));
+            let rank_slot = |&slot: &Slot| {
+                (
+                    context.get_silent_slots().contains(slot),
+                    Some(slot) != request.preferred_slot,
+                    context.get_round_trip(slot),
+                )
+            };
             let Some(slot) = candidates.min_by_key(rank_slot) else { return false };
             request.untried_slots.remove(slot);
             let margin = if context.is_self_slow() {

@@ -65,7 +65,7 @@ impl KeyFetch {
                 context.get_peer_mut(slot).has_withheld_keys = true;
             }
         }
-        let candidates = self.offering_slots.difference(self.sending_slots).iter();
+        let candidates = self.offering_slots.difference(self.sending_slots.union(context.get_silent_slots())).iter();
         let (response_time, slot) =
             candidates.map(|slot| (context.now + context.estimate_response_time(slot), slot)).min()?;
         let is_due = self.expected_time.is_none_or(|time| {

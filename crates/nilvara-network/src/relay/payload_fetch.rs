@@ -262,6 +262,17 @@ impl PayloadFetch {
     fn request_chunks(&mut self, context: &mut Context, slot: Slot, request_count: &mut usize) {
         let (Some(assembly), Some(provider)) = (&self.assembly, self.providers.get_mut(&slot)) else { return };
         let (now, round_trip) = (context.now, context.get_round_trip(slot));
+        if context.get_silent_slots().contains(slot) {
+            for (chunk_index, times) in &mut self.chunks {
+                let request = provider.requests.get_mut(chunk_index);
+                if let Some(time) =
+                    request.and_then(|request| request.overdue_time.as_mut()).filter(|time| **time > now)
+                {
+                    (*time, *times) = (now, ChunkTimes::default());
+                }
+            }
+            return;
+        }
         let lifetime = REQUEST_LIFETIME + 3 * context.get_path_excess();
         // The peer drops a request once this node's `Availability` covers it.
         provider.requests.retain(|&chunk_index, request| {
@@ -329,7 +340,7 @@ impl PayloadFetch {
     }
 
     fn query_next_peer(&mut self, context: &mut Context) {
-        let candidates = context.get_slots().difference(self.queried_slots).iter();
+        let candidates = context.get_responsive_slots().difference(self.queried_slots).iter();
         let rank_slot = |&slot: &Slot| {
             (self.providers.contains_key(&slot), Some(slot) != self.source, context.get_round_trip(slot))
         };

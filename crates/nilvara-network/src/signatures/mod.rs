@@ -216,10 +216,11 @@ impl SignatureGossip {
         self.tables.by_id.values_mut().for_each(|table| *table.get_view_mut(slot) = Default::default());
     }
 
-    /// Asks the other peers to push the signatures of which the silent `slot` was a parent.
-    pub fn replace_parent(&mut self, context: &Context, slot: Slot) {
+    /// Asks the other peers for the signatures that the silent `slot` was to push or to return.
+    pub fn handle_silence(&mut self, context: &Context, slot: Slot) {
         self.parents.remove_peer(slot);
         self.filter_time = context.now;
+        self.pulls.expire_requests(context.now, slot);
     }
 
     /// Returns the peers to which this node pushes the prepares of `key`, or `None` if that is no signer's. A `source` of `None` stands

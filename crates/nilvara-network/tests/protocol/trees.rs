@@ -106,3 +106,27 @@ fn the_children_of_a_failed_relay_subscribe_elsewhere_without_an_announcement() 
     let subscriber_count = BTreeSet::from_iter(subscribers.map(|(sender, _)| sender)).len();
     assert!(child_count > 1 && subscriber_count >= child_count, "{subscriber_count} of {child_count} children");
 }
+
+#[test]
+fn a_block_is_not_requested_from_a_failed_peer_first() {
+    // Nodes 1 and 5 share a region, so node 5 would be the first choice.
+    let mut simulation = connect_nodes(NetworkConfig::default(), 6);
+    let block = publish_payload(&mut simulation, 0, &[]);
+    simulation.nodes[5].side = 1;
+    run_load(&mut simulation, SECOND, |_| {});
+    simulation.nodes[1].protocol.handle_command(Command::RequestBlock { hash: block.hash(), peer: None });
+    assert_eq!(trace_run(&mut simulation, SECOND / 8).list_messages(1), [ConsensusMessage::Block(block)]);
+}
+
+#[test]
+fn a_request_to_a_peer_that_has_failed_is_repeated_before_its_timeout() {
+    let mut simulation =
+        connect_nodes(NetworkConfig { transaction_gossip: GossipStrategy::Pull, ..NetworkConfig::default() }, 6);
+    let transactions = create_transactions(0..1);
+    [0, 5].into_iter().for_each(|node_index| submit_transactions(&mut simulation, node_index, &transactions));
+    simulation.run_for(STEP / 2, |_, _, _| {});
+    simulation.nodes[5].side = 1;
+    // The timeout is 330 ms, and node 0 then needs another 80 ms.
+    run_load(&mut simulation, 2 * SECOND / 5, |_| {});
+    assert_eq!(simulation.nodes[1].protocol.get_statistics().distinct_transaction_count, 1);
+}
