@@ -33,6 +33,13 @@ struct RawFrame {
     decoded_length: usize,
 }
 
+impl RawFrame {
+    fn list_key_fields(&mut self) -> impl Iterator<Item = &mut [u8; KEY_CODE_BYTES]> {
+        let key_columns = self.columns.iter_mut().filter(|column| column.field_length == KEY_BYTES);
+        key_columns.flat_map(|column| column.bytes.as_chunks_mut().0)
+    }
+}
+
 pub struct EncodedFrames {
     /// By descending frequency.
     pub shared_keys: Vec<Key>,
@@ -48,6 +55,8 @@ pub struct FrameWriter {
     frame: RawFrame,
     selector: ColumnSelector,
     first_key: Option<Key>,
+    /// The keys of the open frame in the order of their fields. Its key columns hold indexes into this.
+    frame_keys: Vec<Key>,
 }
 
 /// Returns one frame that needs no shared keys.
@@ -72,6 +81,28 @@ impl FrameWriter {
     }
 
     pub fn end_frame(&mut self) {
+        // Each pass is short, so the processor overlaps its cache misses.
+        let ids = Vec::from_iter(self.frame_keys.iter().map(|key| self.key_ids.get(key).copied()));
+        let frame_index = self.frames.len();
+        let assign_id = |(key, id): (Key, Option<u32>)| {
+            id.unwrap_or_else(|| {
+                *self.key_ids.entry(key).or_insert_with(|| {
+                    self.keys.push(KeyEntry { key, first_frame_index: frame_index, use_count: 0, is_shared: false });
+                    self.keys.len() as u32 - 1
+                })
+            })
+        };
+        let ids = Vec::from_iter(self.frame_keys.drain(..).zip(ids).map(assign_id));
+        for &id in &ids {
+            let entry = &mut self.keys[id as usize];
+            entry.use_count += 1;
+            entry.is_shared |= entry.first_frame_index != frame_index;
+        }
+        for bytes in self.frame.list_key_fields() {
+            *bytes = ids.get(u32::from_le_bytes(*bytes) as usize).unwrap_or(&FIRST_KEY_ID).to_le_bytes();
+        }
+        // The frames of a pack stay in memory.
+        self.frame.columns.iter_mut().for_each(|column| column.bytes = column.bytes.to_vec());
         self.frames.push(std::mem::take(&mut self.frame));
         self.selector = ColumnSelector::default();
     }
@@ -98,28 +129,21 @@ impl FrameWriter {
             return FIRST_KEY_ID;
         }
         self.first_key.get_or_insert(key);
-        let frame_index = self.frames.len();
-        let id = *self.key_ids.entry(key).or_insert_with(|| {
-            self.keys.push(KeyEntry { key, first_frame_index: frame_index, use_count: 0, is_shared: false });
-            self.keys.len() as u32 - 1
-        });
-        let entry = &mut self.keys[id as usize];
-        entry.use_count += 1;
-        entry.is_shared |= entry.first_frame_index != frame_index;
-        id
+        self.frame_keys.push(key);
+        self.frame_keys.len() as u32 - 1
     }
 
     /// Encodes the ended frames. Equal records give equal bytes.
     pub fn encode_frames(self) -> EncodedFrames {
-        let Self { keys, frames, .. } = self;
+        let Self { keys, frames, key_ids, .. } = self;
+        drop(key_ids);
         let mut shared_ids = Vec::from_iter((0..keys.len()).filter(|id| keys[*id].is_shared));
         shared_ids.sort_by_key(|id| Reverse(keys[*id].use_count));
         let mut codes = vec![NEW_KEY_CODE; keys.len()];
         shared_ids.iter().zip(FIRST_INDEX_CODE..).for_each(|(id, code)| codes[*id] = code);
         let encode = |mut frame: RawFrame| {
             let mut own_keys = Vec::new();
-            let key_columns = frame.columns.iter_mut().filter(|column| column.field_length == KEY_BYTES);
-            for bytes in key_columns.flat_map(|column| column.bytes.as_chunks_mut::<KEY_CODE_BYTES>().0) {
+            for bytes in frame.list_key_fields() {
                 let id = u32::from_le_bytes(*bytes);
                 let code = if id == FIRST_KEY_ID { FIRST_KEY_CODE } else { codes[id as usize] };
                 if code == NEW_KEY_CODE {
@@ -155,7 +179,8 @@ fn compress_frame(frame: &RawFrame, own_keys: &[Key]) -> io::Result<Vec<u8>> {
             })?,
         }
     }
-    encoder.finish()
+    // The output has grown by doubling.
+    encoder.finish().map(|bytes| bytes.to_vec())
 }
 
 struct FieldSink<'a>(&'a mut FrameWriter);

@@ -43,11 +43,14 @@ type TreeKey = SmallVec<[u8; 72]>;
 
 fn encode_record_key(position: Position, key: &[u8]) -> TreeKey {
     let bytes = position.to_be_bytes();
-    let member: &[u8] = if bytes[8..12] == [0; 4] { &[] } else { &bytes[8..12] };
-    let mut tree_key = TreeKey::new();
-    for part in [&[RECORD_PREFIX], &bytes[..8], &[u8::from(!member.is_empty())], member, key] {
-        tree_key.extend_from_slice(part);
-    }
+    let has_member = bytes[8..12] != [0; 4];
+    let mut head = [RECORD_PREFIX; 14];
+    head[1..9].copy_from_slice(&bytes[..8]);
+    head[9] = u8::from(has_member);
+    head[10..].copy_from_slice(&bytes[8..12]);
+    let mut tree_key = TreeKey::from_slice(&head);
+    tree_key.truncate(if has_member { 14 } else { 10 });
+    tree_key.extend_from_slice(key);
     tree_key
 }
 

@@ -57,6 +57,8 @@ fn append_frame(object: &mut Vec<u8>, frame: &[u8]) -> FrameReference {
 
 fn append_frames(object: &mut Vec<u8>, writer: FrameWriter) -> (FrameReference, Vec<FrameReference>) {
     let EncodedFrames { shared_keys, frames } = writer.encode_frames();
+    let frame_bytes: usize = frames.iter().map(|frame| size_of::<u32>() + frame.len()).sum();
+    object.reserve_exact(2 * size_of::<u32>() + shared_keys.as_flattened().len() + frame_bytes);
     let keys = append_frame(object, shared_keys.as_flattened());
     object.extend((frames.len() as u32).to_le_bytes());
     (keys, frames.into_iter().map(|frame| append_frame(object, &frame)).collect())
