@@ -174,11 +174,7 @@ fn open_and_run_node(
     // The payment index starts last, and may have to copy the blocks that `retained_heights` excludes.
     store.create_reader().set_pruning_limit(Some(0));
     let min_free_bytes = store_options.min_free_bytes;
-    // Every look-up waits until the index has the final block.
-    let index_options = IndexOptions {
-        initialize_thread: lower_thread_priority,
-        ..IndexOptions::new(&pinned_config.data_directory, &store_options)
-    };
+    let index_options = IndexOptions::new(&pinned_config.data_directory, &store_options);
     if min_free_bytes > 0 {
         free_start_space(&mut store, &index_options, min_free_bytes)?;
     }

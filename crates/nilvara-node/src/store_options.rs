@@ -7,7 +7,7 @@ use nilvara_config::{ArchiveConfig, NodeConfig, read_served_accounts};
 use nilvara_storage::{ArchiveOptions, BucketLocation, S3Credentials, S3Location, StoreOptions};
 use nilvara_types::SecretKey;
 
-use crate::thread_priority::set_background_priority;
+use crate::thread_priority::lower_thread_priority;
 
 /// Returns the value of an environment variable.
 type Environment<'a> = &'a dyn Fn(&str) -> Option<String>;
@@ -24,7 +24,7 @@ pub fn build_store_options(config: &NodeConfig, previous_key: Option<&SecretKey>
         archive: build_archive_options(config, &read_variable)?.map(Arc::new),
         served_accounts: served_accounts.map(|accounts| Arc::new(accounts.into_iter().collect())),
         previous_key: previous_key.map(SecretKey::public_key),
-        initialize_thread: set_background_priority,
+        initialize_thread: lower_thread_priority,
         ..default_options
     })
 }

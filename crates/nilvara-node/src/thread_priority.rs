@@ -3,7 +3,8 @@
 //! Each is relative to that of the spawning thread, and cannot be undone without privileges. So a thread for which another may wait
 //! keeps a share of a busy core that exceeds its share of the node's work.
 
-/// For work that a client or a peer awaits. Beside a thread of normal priority, it gets a quarter of a core.
+/// For work that a client or a peer awaits. Beside a thread of normal priority, it gets a quarter of a core. The indexes and the
+/// archive call it again in the threads for their bulk work.
 pub fn lower_thread_priority() {
     increase_nice_value(5);
 }

@@ -3,7 +3,9 @@
 use std::{
     collections::BTreeMap,
     ops::Range,
+    panic::resume_unwind,
     sync::atomic::Ordering,
+    thread,
     time::{Duration, Instant},
 };
 
@@ -17,7 +19,7 @@ use super::{
     pack_writer::{EncodedPack, PackWriter},
 };
 use crate::{
-    Lookup, Result, StorageError, StoreReader, directory::require_available_bytes,
+    Lookup, Result, StorageError, StoreReader, allow_archive_reads, directory::require_available_bytes,
     store::pruning::SHORT_SEGMENT_DIVISOR,
 };
 
@@ -27,6 +29,9 @@ pub const MAX_PACK_BYTES: u64 = 64 << 20;
 const REPAIR_TIMEOUT_FACTOR: u32 = 12;
 /// Heights beside a gap may still get neighbours. They form a short pack once they have not changed for this time.
 const GROWTH_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// With more packs than this waiting, the archive no longer yields, because the log grows meanwhile.
+const MAX_DEFERRED_PACK_COUNT: u64 = 4;
 
 /// Consecutive unarchived heights of one epoch.
 struct Candidate {
@@ -144,12 +149,30 @@ impl Archiver {
             }
         }
         let Some(heights) = due_heights else { return Ok(false) };
-        let result = self.check_identity().and_then(|()| self.build_pack(heights.clone(), &mut self.reader.clone()));
+        let is_urgent = self.archive.is_space_short.load(Ordering::SeqCst)
+            || top_end - heights.end > MAX_DEFERRED_PACK_COUNT * (heights.end - heights.start);
+        let result = self.check_identity().and_then(|()| self.build_local_pack(heights.clone(), is_urgent));
         let result = result.and_then(|pack| self.store_pack(pack, None));
         if !result.as_ref().is_err_and(StorageError::is_damage) || self.abandon_damaged_blocks(heights.clone()) {
             self.packing.candidates.remove(&heights.start);
         }
         result.map(|()| true)
+    }
+
+    /// Unless `is_urgent`, uses a thread of an even lower priority. A pack takes about a second of CPU time.
+    fn build_local_pack(&self, heights: Range<u64>, is_urgent: bool) -> Result<BuiltPack> {
+        let build_pack = || self.build_pack(heights.clone(), &mut self.reader.clone());
+        let build_deferred_pack = || {
+            (self.reader.options.initialize_thread)();
+            allow_archive_reads(build_pack)
+        };
+        thread::scope(|scope| {
+            let builder = thread::Builder::new().name("archive".into());
+            match (!is_urgent).then(|| builder.spawn_scoped(scope, build_deferred_pack)) {
+                Some(Ok(handle)) => handle.join().unwrap_or_else(|payload| resume_unwind(payload)),
+                None | Some(Err(_)) => build_pack(),
+            }
+        })
     }
 
     /// Lets the blocks around the damaged ones in `heights` be packed, once the disk has been short of space for too long.
