@@ -23,11 +23,16 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use super::plan::{Environment, Kind};
+use super::{
+    background_writer::BackgroundWriter,
+    plan::{Environment, Kind},
+};
 use crate::{Manifest, fault::FaultEvent, manifest::FAULT_LOG_FILE, system::get_unix_time};
 
 const HISTORY_VERSION: u32 = 3;
 const BUFFER_BYTES: usize = 1 << 20;
+/// Enough for a transaction with one payment.
+const LINE_BYTES: usize = 1 << 10;
 
 #[derive(Serialize)]
 struct Record<'a, T> {
@@ -96,10 +101,20 @@ pub(super) fn describe_payment_status(answer: &PaymentStatus) -> BlockAnswer {
     BlockAnswer { fields, risk: answer.risk.as_ref().map(RiskFigures::from) }
 }
 
+/// The line of a `transaction` record, without its time and type.
+pub(super) struct EncodedTransaction(Vec<u8>);
+
+fn encode_line(record: &impl Serialize) -> Vec<u8> {
+    let mut line = Vec::with_capacity(LINE_BYTES);
+    serde_json::to_writer(&mut line, record).expect("a record has only string keys");
+    line.push(b'\n');
+    line
+}
+
 /// Without `--history`, every method returns before it builds its record.
 pub(super) struct History {
     /// Holds the first write error instead of the file, for [`Self::close_file`] to report.
-    writer: Option<Mutex<io::Result<BufWriter<File>>>>,
+    writer: Option<Mutex<io::Result<BufWriter<BackgroundWriter>>>>,
     environment: Arc<Environment>,
     clock_origin: (Instant, Duration),
 }
@@ -110,7 +125,7 @@ impl History {
         let mut writer = None;
         if let Some(path) = &environment.options.history_file {
             let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
-            writer = Some(Mutex::new(Ok(BufWriter::with_capacity(BUFFER_BYTES, file))));
+            writer = Some(Mutex::new(Ok(BufWriter::with_capacity(BUFFER_BYTES, BackgroundWriter::new(file)))));
         }
         let history = Self { writer, environment, clock_origin: (Instant::now(), get_unix_time()) };
         let genesis = &history.environment.genesis;
@@ -182,17 +197,33 @@ impl History {
     }
 
     fn write_record<'a, T: Serialize>(&self, build_record: impl FnOnce() -> Record<'a, T>) {
+        if self.is_enabled() {
+            self.write_parts([&encode_line(&build_record())[..]]);
+        }
+    }
+
+    fn write_parts<'a>(&self, parts: impl IntoIterator<Item = &'a [u8]>) {
         let Some(writer) = &self.writer else { return };
-        let mut line = serde_json::to_vec(&build_record()).expect("a record has only string keys");
-        line.push(b'\n');
         let mut writer = writer.lock();
-        if let Ok(Err(error)) = writer.as_mut().map(|file| file.write_all(&line)) {
+        if let Ok(Err(error)) = writer.as_mut().map(|file| parts.into_iter().try_for_each(|part| file.write_all(part)))
+        {
             *writer = Err(error);
         }
     }
 
     pub fn record_transaction(&self, transaction: &Transaction, kind: Kind) {
-        self.record_event("transaction", || {
+        self.record_encoded(self.encode_transaction(transaction, kind).as_slice());
+    }
+
+    /// Records `transactions` with the current time.
+    pub fn record_encoded(&self, transactions: &[EncodedTransaction]) {
+        let prefix = format!(r#"{{"time_us":{},"type":"transaction","#, self.get_time_us());
+        self.write_parts(transactions.iter().flat_map(|line| [prefix.as_bytes(), &line.0[1..]]));
+    }
+
+    /// Returns `None` without `--history`.
+    pub fn encode_transaction(&self, transaction: &Transaction, kind: Kind) -> Option<EncodedTransaction> {
+        self.is_enabled().then(|| {
             let transfers = list_legs(transaction).map(|leg| {
                 json!({
                     "sender": leg.sender,
@@ -215,8 +246,8 @@ impl History {
                 Content::Plain(plain) => add_plain_fields(&mut record, plain, transaction.id()),
                 Content::Batch(signed) => add_batch_fields(&mut record, signed),
             }
-            record
-        });
+            EncodedTransaction(encode_line(&record))
+        })
     }
 
     pub fn record_block(&self, node_index: usize, executed: &ExecutedBlock) {
@@ -279,7 +310,8 @@ impl History {
     pub fn close_file(&self) -> Result<()> {
         let Some(writer) = &self.writer else { return Ok(()) };
         let file = std::mem::replace(&mut *writer.lock(), Err(io::ErrorKind::BrokenPipe.into()));
-        file.and_then(|mut file| file.flush()).context("cannot write the history file")
+        file.and_then(|mut file| file.flush().and_then(|()| file.get_mut().close_output()))
+            .context("cannot write the history file")
     }
 }
 

@@ -4,6 +4,7 @@
 //! final block once, and joins the two. So its work grows with transfers plus nodes, not with their product.
 
 mod account_workload;
+mod background_writer;
 mod blocks;
 mod chain_workload;
 mod file_workload;

@@ -7,7 +7,6 @@ use std::{
 
 use anyhow::{Result, bail};
 use nilvara_types::Transaction;
-use rayon::prelude::*;
 use tokio::sync::{mpsc, oneshot};
 
 use super::{
@@ -15,6 +14,7 @@ use super::{
     chain_workload::plan_chains,
     file_workload::read_workload,
     generated_workload::GeneratedWorkload,
+    history::EncodedTransaction,
     plan::{Delivery, Environment, Kind, Plan},
 };
 
@@ -22,8 +22,6 @@ use super::{
 const BATCH_DURATION: Duration = Duration::from_millis(10);
 /// How many batches are signed ahead of time, each by one thread.
 const SIGNED_BATCH_COUNT: usize = 50;
-/// One thread could not encode the history's records at a high rate.
-const MIN_RECORDS_PER_THREAD: usize = 8;
 
 pub(super) enum Workload {
     Generated(Box<GeneratedWorkload>),
@@ -62,6 +60,8 @@ struct Batch {
     send_time: Duration,
     /// Each with the offset of its sender.
     transactions: Vec<(Transaction, Delivery, usize)>,
+    /// Encoded ahead of time too, because that takes as long as the signing.
+    records: Vec<EncodedTransaction>,
     skipped_transfer_count: u64,
 }
 
@@ -75,12 +75,7 @@ pub(super) async fn release_workload(run: Arc<Run>, workload: Workload) {
     {
         let batch = signing_job.await.expect("a signing job sends its batch");
         tokio::time::sleep_until((run.get_start_time() + batch.send_time).into()).await;
-        if run.history.is_enabled() {
-            let entries = batch.transactions.par_iter().with_min_len(MIN_RECORDS_PER_THREAD);
-            let new_entries = entries.filter(|entry| entry.1.kind != Kind::RetrySame);
-            new_entries
-                .for_each(|(transaction, delivery, _)| run.history.record_transaction(transaction, delivery.kind));
-        }
+        run.history.record_encoded(&batch.records);
         let (now, mut tracker) = (run.get_elapsed_time(), run.tracker.lock());
         tracker.statistics.record_release(batch.send_time, now, batch.skipped_transfer_count);
         for (transaction, delivery, sender_offset) in batch.transactions {
@@ -92,9 +87,7 @@ pub(super) async fn release_workload(run: Arc<Run>, workload: Workload) {
     }
 }
 
-fn sign_workload(run: &Run, mut workload: Workload, batches: &mpsc::Sender<oneshot::Receiver<Batch>>) {
-    // In the global pool, a thread that waits for history records would start a signing job, and so delay the release.
-    let signing_pool = rayon::ThreadPoolBuilder::new().build().expect("cannot start the signing threads");
+fn sign_workload(run: &Arc<Run>, mut workload: Workload, batches: &mpsc::Sender<oneshot::Receiver<Batch>>) {
     let mut items = std::iter::from_fn(|| workload.take_next(run.is_backlog_full.load(Ordering::Relaxed))).peekable();
     while let Some(end_time) = items.peek().map(|item| item.0 + BATCH_DURATION) {
         let (mut batch, mut plans) = (Batch::default(), Vec::new());
@@ -114,13 +107,16 @@ fn sign_workload(run: &Run, mut workload: Workload, batches: &mpsc::Sender<onesh
             let get_height = |plan: &Plan| tracker.get_final_height(tracker.choose_node(plan.delivery.sender_nodes));
             Vec::from_iter(plans.iter().map(get_height))
         };
-        let environment = run.environment.clone();
-        signing_pool.spawn_fifo(move || {
+        let run = run.clone();
+        rayon::spawn_fifo(move || {
             let sign_plan = |(plan, checked_height): (Plan, u64)| {
                 let (delivery, sender_offset) = (plan.delivery, plan.sender_offset);
-                (environment.sign_plan(plan, checked_height), delivery, sender_offset)
+                (run.environment.sign_plan(plan, checked_height), delivery, sender_offset)
             };
             batch.transactions = plans.into_iter().zip(checked_heights).map(sign_plan).collect();
+            let new_entries = batch.transactions.iter().filter(|entry| entry.1.kind != Kind::RetrySame);
+            batch.records =
+                new_entries.filter_map(|entry| run.history.encode_transaction(&entry.0, entry.1.kind)).collect();
             result_sender.send(batch).ok();
         });
     }
