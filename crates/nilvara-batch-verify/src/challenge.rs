@@ -1,6 +1,8 @@
 //! The challenges of eight signatures at a time: SHA-512 (FIPS 180-4) of 96 bytes, which pad to one block.
 
-use crate::LANE_COUNT;
+use std::arch::x86_64::{_mm512_rorv_epi64, _mm512_ternarylogic_epi64};
+
+use crate::{LANE_COUNT, ifma_words::*};
 
 /// The nonce point, the key and the message.
 pub type ChallengeInput = [[u8; 32]; 3];
@@ -33,44 +35,54 @@ pub const ROUND_CONSTANTS: [u64; 80] = [
     0x431d67c49c100d4c, 0x4cc5d4becb3e42b6, 0x597f299cfc657e2a, 0x5fcb6fab3ad6faec, 0x6c44198c4a475817,
 ];
 
-/// The compiler turns each loop over the lanes into vector instructions.
+/// Returns the exclusive or of `words` rotated right by each of `counts`, and of `last`.
+#[inline]
+#[target_feature(enable = "avx512dq,avx512ifma")]
+fn mix_words(words: Words, counts: [u64; 2], last: Words) -> Words {
+    let (first, second) = (rotate_right(words, counts[0]), rotate_right(words, counts[1]));
+    _mm512_ternarylogic_epi64::<0x96>(first, second, last)
+}
+
+#[inline]
+#[target_feature(enable = "avx512dq,avx512ifma")]
+fn rotate_right(words: Words, bit_count: u64) -> Words {
+    _mm512_rorv_epi64(words, splat_word(bit_count))
+}
+
 #[target_feature(enable = "avx512dq,avx512ifma")]
 pub fn compute_challenges(inputs: &[ChallengeInput; LANE_COUNT]) -> [[u8; 64]; LANE_COUNT] {
-    let mut schedule = [[0; LANE_COUNT]; 80];
-    for lane in 0..LANE_COUNT {
-        for index in 0..12 {
-            schedule[index][lane] = u64::from_be_bytes(inputs[lane].as_flattened().as_chunks().0[index]);
-        }
-    }
-    (schedule[12], schedule[15]) = ([1 << 63; LANE_COUNT], [96 * 8; LANE_COUNT]);
-    for index in 16..80 {
+    let mut schedule = [splat_word(0); 16];
+    for index in 0..12 {
+        let mut lanes = [0; LANE_COUNT];
         for lane in 0..LANE_COUNT {
-            let (early, late) = (schedule[index - 15][lane], schedule[index - 2][lane]);
-            schedule[index][lane] = (early.rotate_right(1) ^ early.rotate_right(8) ^ early >> 7)
-                .wrapping_add(late.rotate_right(19) ^ late.rotate_right(61) ^ late >> 6)
-                .wrapping_add(schedule[index - 16][lane])
-                .wrapping_add(schedule[index - 7][lane]);
+            lanes[lane] = u64::from_be_bytes(inputs[lane].as_flattened().as_chunks().0[index]);
         }
+        schedule[index] = load_words(lanes);
     }
-    let mut state = INITIAL_STATE.map(|word| [word; LANE_COUNT]);
+    (schedule[12], schedule[15]) = (splat_word(1 << 63), splat_word(96 * 8));
+    let mut state = [splat_word(0); 8];
+    for index in 0..8 {
+        state[index] = splat_word(INITIAL_STATE[index]);
+    }
     for index in 0..80 {
-        let [a, b, c, mut d, e, f, g, mut h] = state;
-        for lane in 0..LANE_COUNT {
-            let (a, b, c, e, f, g) = (a[lane], b[lane], c[lane], e[lane], f[lane], g[lane]);
-            let sum = (h[lane].wrapping_add(ROUND_CONSTANTS[index]).wrapping_add(schedule[index][lane]))
-                .wrapping_add(e & f ^ !e & g)
-                .wrapping_add(e.rotate_right(14) ^ e.rotate_right(18) ^ e.rotate_right(41));
-            d[lane] = d[lane].wrapping_add(sum);
-            h[lane] = (sum.wrapping_add(a & b ^ a & c ^ b & c))
-                .wrapping_add(a.rotate_right(28) ^ a.rotate_right(34) ^ a.rotate_right(39));
-        }
-        state = [h, a, b, c, d, e, f, g];
+        let ([a, b, c, d, e, f, g, h], word) = (state, schedule[index % 16]);
+        let (choice, majority) =
+            (_mm512_ternarylogic_epi64::<0xca>(e, f, g), _mm512_ternarylogic_epi64::<0xe8>(a, b, c));
+        let sum = add_words(add_words(h, splat_word(ROUND_CONSTANTS[index])), word);
+        let sum = add_words(sum, add_words(choice, mix_words(e, [14, 18], rotate_right(e, 41))));
+        let mixed = add_words(majority, mix_words(a, [28, 34], rotate_right(a, 39)));
+        state = [add_words(sum, mixed), a, b, c, add_words(d, sum), e, f, g];
+        // The word of the round `index + 16`.
+        let (early, late) = (schedule[(index + 1) % 16], schedule[(index + 14) % 16]);
+        let mixed =
+            add_words(mix_words(early, [1, 8], shift_right(early, 7)), mix_words(late, [19, 61], shift_right(late, 6)));
+        schedule[index % 16] = add_words(add_words(word, schedule[(index + 9) % 16]), mixed);
     }
     let mut digests = [[0; 64]; LANE_COUNT];
-    for lane in 0..LANE_COUNT {
-        for index in 0..8 {
-            let word = state[index][lane].wrapping_add(INITIAL_STATE[index]);
-            digests[lane].as_chunks_mut().0[index] = word.to_be_bytes();
+    for index in 0..8 {
+        let words = store_words(add_words(state[index], splat_word(INITIAL_STATE[index])));
+        for lane in 0..LANE_COUNT {
+            digests[lane].as_chunks_mut().0[index] = words[lane].to_be_bytes();
         }
     }
     digests

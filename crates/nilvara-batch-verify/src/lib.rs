@@ -100,7 +100,8 @@ impl VectorVerifier {
     /// Returns whether `8 Σ z (R + kA - sB)` is the identity, with a random 126-bit `z` for each claim.
     pub fn verify_claims<'a>(self, claims: impl ExactSizeIterator<Item = Claim<'a>>) -> bool {
         let mut terms: Vec<Term> = Vec::with_capacity(2 * claims.len() + 1);
-        let mut key_coefficients: HashMap<&[u8; 32], WideSum> = HashMap::with_capacity(claims.len());
+        let mut key_indexes: HashMap<&[u8; 32], usize> = HashMap::with_capacity(claims.len());
+        let mut key_coefficients = Vec::with_capacity(claims.len());
         let (mut response_sum, max_response, mut rng) = (WideSum::default(), (-Scalar::ONE).to_bytes(), rand::rng());
         for group in Vec::from_iter(claims).chunks(LANE_COUNT) {
             let mut inputs = [ChallengeInput::default(); LANE_COUNT];
@@ -114,7 +115,11 @@ impl VectorVerifier {
                 }
                 let weight = rng.random::<u128>() >> (u128::BITS - WEIGHT_BITS);
                 response_sum.add_product(weight, &response);
-                key_coefficients.entry(key).or_default().add_product(weight, challenge);
+                let key_index = *key_indexes.entry(key).or_insert_with(|| {
+                    key_coefficients.push((key, WideSum::default()));
+                    key_coefficients.len() - 1
+                });
+                key_coefficients[key_index].1.add_product(weight, challenge);
                 terms.push((weight.into(), nonce_point));
             }
         }
