@@ -20,10 +20,10 @@ use crate::{
 };
 
 /// The final state, with one account that is already decoded.
-pub struct PayerView<'a> {
-    pub tables: &'a Tables,
-    pub address: &'a PublicKey,
-    pub account: Account,
+struct PayerView<'a> {
+    tables: &'a Tables,
+    address: &'a PublicKey,
+    account: Account,
 }
 
 impl StateReader for PayerView<'_> {
@@ -37,13 +37,13 @@ impl StateReader for PayerView<'_> {
     }
 }
 
-/// Returns the result of the window's check of `batch`, unless that needs retention records, instructions or older outcomes.
-fn check_recent_outcomes(tables: &Tables, batch: &Batch) -> Option<Result<(), AdmissionError>> {
+/// Returns the result of the window's check of `batch`, unless that needs retention records or instructions.
+fn check_recent_outcomes(tables: &Tables, batch: &Batch, is_decided: bool) -> Option<Result<(), AdmissionError>> {
     let checked_height = batch.checked_height;
     if checked_height + PAYMENT_WINDOW_HEIGHTS <= tables.final_height + WINDOW_MARGIN_HEIGHTS {
         return None;
     }
-    if tables.recent_outcomes.is_decided(batch)? {
+    if is_decided {
         return Some(Err(AdmissionError::PaymentsDecided { checked_height }));
     }
     let has_instruction = tables.globals.instructions.open_count > 0
@@ -67,7 +67,12 @@ impl LedgerReader {
             // entry that was checked against the previous state.
             let tables = self.tables.read();
             let records = tables.records.read_records(&keys);
-            let check_state = |(transaction, record)| self.check_final_state(&tables, transaction, record);
+            let batches = Vec::from_iter(batch.iter().filter_map(Transaction::as_batch));
+            let mut decisions = tables.recent_outcomes.list_decisions(&batches).into_iter();
+            let check_state = |(transaction, record): (&Transaction, _)| {
+                let is_decided = transaction.as_batch().and_then(|_| decisions.next().flatten());
+                self.check_final_state(&tables, transaction, record, is_decided)
+            };
             let states = Vec::from_iter(batch.iter().zip(&records).map(check_state));
             self.mempool.read().prefetch_batch(batch, Access::Admission);
             let mut mempool = self.mempool.write();
@@ -86,12 +91,13 @@ impl LedgerReader {
         tables: &Tables,
         transaction: &Transaction,
         record: &Record,
+        is_decided: Option<bool>,
     ) -> Option<Result<SenderState, AdmissionError>> {
         let view = PayerView { tables, address: transaction.get_paying_account(), account: decode_account(record) };
         let read_state = || SenderState::from_account(&self.genesis, tables, None, transaction, &view.account);
         let mut result = check_includable_with(&self.genesis, tables, transaction, read_state);
         if let (Ok(state), Some(batch)) = (result, transaction.as_batch()) {
-            result = check_recent_outcomes(tables, batch)?.map(|()| state);
+            result = check_recent_outcomes(tables, batch, is_decided?)?.map(|()| state);
         }
         (result.is_err() || view.is_transaction_authorized(transaction)).then_some(result)
     }

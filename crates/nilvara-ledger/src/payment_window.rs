@@ -28,8 +28,13 @@ fn truncate_hash(hash: &Hash) -> WindowKey {
 }
 
 #[inline]
-pub fn create_window_key(sender: &PublicKey, id: &PaymentId) -> WindowKey {
+fn create_window_key(sender: &PublicKey, id: &PaymentId) -> WindowKey {
     truncate_hash(&Hash::compute(Domain::WindowKey, &(sender, id)))
+}
+
+/// Returns the key of each (sender, id).
+pub fn create_window_keys(ids: &[(&PublicKey, PaymentId)]) -> impl Iterator<Item = WindowKey> + use<> {
+    Hash::compute_many::<49>(Domain::WindowKey, ids.iter()).into_iter().map(|hash| truncate_hash(&hash))
 }
 
 /// The keys that got an outcome in one block, in execution order.
@@ -158,9 +163,9 @@ impl PaymentWindow {
     pub fn prefetch_ids(&self, ids: &[(&PublicKey, PaymentId)]) {
         let mut recent_keys = self.recent_keys.borrow_mut();
         recent_keys.entries.clear();
-        for ((sender, id), hash) in ids.iter().zip(&Hash::compute_many::<49>(Domain::WindowKey, ids.iter())) {
-            self.prefetch_key(&truncate_hash(hash));
-            recent_keys.insert_key(self.get_recent_slot_index(id), sender, id, truncate_hash(hash));
+        for ((sender, id), key) in ids.iter().zip(create_window_keys(ids)) {
+            self.prefetch_key(&key);
+            recent_keys.insert_key(self.get_recent_slot_index(id), sender, id, key);
         }
     }
 

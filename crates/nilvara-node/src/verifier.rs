@@ -12,7 +12,7 @@ use std::{
 };
 
 use crossbeam_channel::{SendTimeoutError, Sender};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashMapExt};
 use nilvara_http::{MAX_CLIENT_BACKLOG_BYTES, SubmitError, compute_backlog_charge};
 use nilvara_ledger::{LedgerReader, MAX_SLOT_CANDIDATES, estimate_memory};
 use nilvara_network::{Network, Rate, TokenBucket};
@@ -327,7 +327,8 @@ fn release_check(context: &Context, check: Arc<PayloadCheck>) {
 
 /// Drops the gossip that the mempool holds or has no space for. Honest peers cause such refusals too, so no budget limits them.
 fn drop_excess_gossip(ledger: &LedgerReader, submissions: &mut [Submission]) {
-    let mut candidate_counts = HashMap::default();
+    let transaction_count = submissions.iter().map(|submission| submission.transactions.len()).sum();
+    let mut candidate_counts = HashMap::with_capacity(transaction_count);
     for Submission { transactions, submitter } in submissions {
         let Submitter::Peer(peer) = *submitter else { continue };
         ledger.retain_fitting_transactions(transactions);

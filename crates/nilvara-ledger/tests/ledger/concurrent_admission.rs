@@ -46,6 +46,8 @@ fn a_reader_knows_the_outcomes_of_the_latest_blocks_only() {
         (0, &[7], false, decided(0)),
         (5, &[6], false, None),
         (5, &[100], false, None),
+        (62, &Vec::from_iter(100..356), false, admitted),
+        (61, &Vec::from_iter(100..356), false, None),
     ] {
         let actual = try_admit(&chain, &create_attempt(checked_height, ids, is_atomic));
         assert_eq!(actual, expected, "checked_height {checked_height}, ids {ids:?}");
