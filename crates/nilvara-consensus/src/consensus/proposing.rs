@@ -118,7 +118,6 @@ impl Consensus {
         self.pacemaker.proposal.take_if(|proposal| proposal.commitment.is_some());
         if let Some(hash) = self.pacemaker.candidate {
             round.record_candidate(self.now.monotonic, hash);
-            self.pacemaker.notice_schedule.record_candidate(self.now.monotonic, round.position.1);
         }
         self.pacemaker.round = Some(round);
     }

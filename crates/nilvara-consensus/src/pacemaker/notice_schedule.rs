@@ -6,35 +6,23 @@ use std::{collections::VecDeque, time::Duration};
 
 use crate::timing::Timing;
 
-const SAMPLE_COUNT: usize = 5;
+const ROUND_COUNT: usize = 6;
 
-/// Newest first.
-#[derive(Default)]
-struct RecentDurations(VecDeque<Duration>);
-
-impl RecentDurations {
-    fn push_sample(&mut self, duration: Duration) {
-        self.0.truncate(SAMPLE_COUNT - 1);
-        self.0.push_front(duration);
-    }
-
-    fn compute_median(&self) -> Duration {
-        let mut samples = Vec::from_iter(self.0.iter().copied());
-        samples.sort_unstable();
-        samples.get(samples.len() / 2).copied().unwrap_or_default()
-    }
+struct PastRound {
+    /// From its start to that of the next round.
+    duration: Duration,
+    /// The part of it between the block's certificate and the votes for the next block.
+    vote_wait: Duration,
 }
 
 #[derive(Default)]
 pub(crate) struct NoticeSchedule {
     /// The longest recent time from the request of a payload to its execution. It falls by an eighth per height.
     payload_time: Duration,
-    /// From a round's first candidate to the start of the next round.
-    round_gaps: RecentDurations,
-    /// From a block's certificate to the start of the next round, which waits for its votes.
-    vote_waits: RecentDurations,
-    /// The height of the latest round with a candidate, and when it got its first.
-    first_candidate: Option<(u64, Duration)>,
+    /// Newest first.
+    past_rounds: VecDeque<PastRound>,
+    /// The height and the start time of the latest round.
+    latest_round: Option<(u64, Duration)>,
 }
 
 impl NoticeSchedule {
@@ -42,27 +30,29 @@ impl NoticeSchedule {
         self.payload_time = duration.max(self.payload_time * 7 / 8);
     }
 
-    pub fn record_candidate(&mut self, now: Duration, height: u64) {
-        self.first_candidate = self.first_candidate.filter(|entry| entry.0 == height).or(Some((height, now)));
-    }
-
     pub fn record_round_start(&mut self, now: Duration, height: u64, parent_prepare_time: Duration) {
-        if let Some((_, time)) = self.first_candidate.take().filter(|entry| entry.0 + 1 == height) {
-            self.round_gaps.push_sample(now.saturating_sub(time));
-            self.vote_waits.push_sample(now.saturating_sub(parent_prepare_time));
+        if let Some((_, start_time)) = self.latest_round.replace((height, now)).filter(|entry| entry.0 + 1 == height) {
+            let (duration, vote_wait) = (now.saturating_sub(start_time), now.saturating_sub(parent_prepare_time));
+            self.past_rounds.truncate(ROUND_COUNT - 1);
+            self.past_rounds.push_front(PastRound { duration, vote_wait });
         }
     }
 
-    /// Returns when to build the payload of the round after that of the candidate, or `None` if a notice would gain too little.
+    /// Returns the median over the past rounds with the parity of the latest. Two leaders take turns, and their rounds differ.
+    fn predict_value(&self, get_value: impl Fn(&PastRound) -> Duration) -> Duration {
+        let mut values = Vec::from_iter(self.past_rounds.iter().skip(1).step_by(2).map(get_value));
+        values.sort_unstable();
+        values.get(values.len() / 2).copied().unwrap_or_default()
+    }
+
+    /// Returns when to build the payload of the round after the latest, or `None` if a notice would gain too little.
     pub fn find_build_time(&self, timing: &Timing) -> Option<Duration> {
         // While heights wait for their votes, an earlier certificate would not shorten them.
-        let saved_time = self.payload_time.saturating_sub(self.vote_waits.compute_median());
+        let saved_time = self.payload_time.saturating_sub(self.predict_value(|round| round.vote_wait));
         // The leader builds the payload first, and the quorum includes nodes that are slower than this one.
-        let lead_time = (2 * saved_time).min(timing.delay_bound / 2);
-        if lead_time < timing.min_notice_lead {
-            return None;
-        }
-        self.first_candidate.map(|(_, time)| time + self.round_gaps.compute_median().saturating_sub(lead_time))
+        let lead_time = (saved_time + saved_time.min(timing.delay_bound / 10)).min(timing.delay_bound / 2);
+        let (_, start_time) = self.latest_round.filter(|_| lead_time >= timing.min_notice_lead)?;
+        Some(start_time + self.predict_value(|round| round.duration).saturating_sub(lead_time))
     }
 }
 
@@ -73,23 +63,29 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_payload_is_built_ahead_of_its_round_by_twice_the_time_that_this_saves() {
+    fn a_payload_is_built_ahead_of_its_round_by_the_time_that_this_saves_and_a_margin() {
         let (timing, from_ms) = (Timing::new(&Profile::Fast.to_parameters()), Duration::from_millis);
-        // The payload's time, the gap between rounds, the wait for votes, and the expected delay after the candidate.
-        for (payload_ms, gap_ms, vote_wait_ms, expected_ms) in [
+        // The payload's time, a round's duration, its wait for votes, and the expected time within the next such round.
+        for (payload_ms, round_ms, vote_wait_ms, expected_ms) in [
             (100, 300, 0, Some(100)),
             (200, 300, 0, Some(0)),
             (150, 300, 50, Some(100)),
             (150, 300, 120, None),
             (40, 300, 0, None),
-            (1_500, 1_800, 0, Some(800)),
+            (300, 3_600, 0, Some(3_100)),
+            (1_500, 3_600, 0, Some(2_600)),
         ] {
-            let mut schedule = NoticeSchedule::default();
-            schedule.record_candidate(Duration::ZERO, 1);
-            schedule.record_round_start(from_ms(gap_ms), 2, from_ms(gap_ms - vote_wait_ms));
+            let (mut schedule, mut now) = (NoticeSchedule::default(), Duration::ZERO);
+            schedule.record_round_start(now, 0, now);
+            // The rounds in between have another leader.
+            for (height, (duration_ms, wait_ms)) in
+                (1..=8).zip([(round_ms, vote_wait_ms), (900, 500)].into_iter().cycle())
+            {
+                now += from_ms(duration_ms);
+                schedule.record_round_start(now, height, now - from_ms(wait_ms));
+            }
             schedule.record_payload_time(from_ms(payload_ms));
-            schedule.record_candidate(from_ms(10_000), 2);
-            assert_eq!(schedule.find_build_time(&timing), expected_ms.map(|delay_ms| from_ms(10_000 + delay_ms)));
+            assert_eq!(schedule.find_build_time(&timing), expected_ms.map(|time_ms| now + from_ms(time_ms)));
         }
     }
 }
