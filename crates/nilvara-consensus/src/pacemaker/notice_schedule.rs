@@ -17,7 +17,7 @@ struct PastRound {
 
 #[derive(Default)]
 pub(crate) struct NoticeSchedule {
-    /// The longest recent time from the request of a payload to its execution. It falls by an eighth per height.
+    /// The longest recent time from the request of a payload to its execution. It falls by a quarter per height.
     payload_time: Duration,
     /// Newest first.
     past_rounds: VecDeque<PastRound>,
@@ -27,7 +27,7 @@ pub(crate) struct NoticeSchedule {
 
 impl NoticeSchedule {
     pub fn record_payload_time(&mut self, duration: Duration) {
-        self.payload_time = duration.max(self.payload_time * 7 / 8);
+        self.payload_time = duration.max(self.payload_time * 3 / 4);
     }
 
     pub fn record_round_start(&mut self, now: Duration, height: u64, parent_prepare_time: Duration) {

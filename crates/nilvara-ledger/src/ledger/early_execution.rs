@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use foldhash::HashSet;
+use foldhash::{HashSet, HashSetExt};
 use nilvara_state::run_concurrently;
 use nilvara_types::{Block, Payload, PayloadCommitment, PublicKey, compute_transactions_root, split_payload};
 
@@ -16,14 +16,18 @@ use super::{BuiltPayload, Ledger};
 use crate::{
     BlockContext, ExecutedPayload, PayloadError,
     execution::{ExecutionResults, Executor, count_payload_bytes},
-    prefetch::list_addresses,
+    prefetch::{list_addresses, split_batches},
 };
 
 /// The result of [`Ledger::execute_early`]. It may be dropped.
 pub struct EarlyExecution {
     built: BuiltPayload,
-    /// The accounts that the transactions name. A reward to another account commutes with them.
-    addresses: HashSet<PublicKey>,
+    /// The prefixes of the accounts that the transactions name. A reward to another account commutes with them.
+    address_prefixes: HashSet<u64>,
+}
+
+fn get_address_prefix(address: &PublicKey) -> u64 {
+    u64::from_le_bytes(*address.0.first_chunk().expect("a key has 32 bytes"))
 }
 
 impl Ledger {
@@ -84,21 +88,26 @@ impl Ledger {
             return None;
         }
         let built = self.execute_unbound(context, &[], transactions).ok()?;
-        let addresses = built.transactions().iter().flat_map(list_addresses).copied().collect();
-        Some(EarlyExecution { built, addresses })
+        let mut address_prefixes = HashSet::with_capacity(2 * built.transactions().len());
+        for batch in split_batches(built.transactions()) {
+            address_prefixes.extend(batch.iter().flat_map(list_addresses).map(get_address_prefix));
+        }
+        Some(EarlyExecution { built, address_prefixes })
     }
 
     /// Like [`Self::check_and_report_payload`], if `early` shows that `block` is valid. Otherwise returns `false`, and that method
     /// must decide.
     pub fn complete_early_execution(
         &mut self,
-        EarlyExecution { built, addresses }: EarlyExecution,
+        EarlyExecution { built, address_prefixes }: EarlyExecution,
         block: &Block,
         now: Duration,
         report_validity: impl FnOnce(&ExecutedPayload),
     ) -> bool {
         let (context, miners) = (BlockContext::from_block(block), block.body().list_rewarded_miners());
-        if self.tree.check_context(context).is_err() || miners.iter().any(|miner| addresses.contains(miner)) {
+        if self.tree.check_context(context).is_err()
+            || miners.iter().any(|miner| address_prefixes.contains(&get_address_prefix(miner)))
+        {
             return false;
         }
         let built = self.add_rewards(built, context, &miners);
