@@ -6,8 +6,8 @@ use std::{
     thread::{self, JoinHandle},
 };
 
-/// Beyond this many queued buffers, a write waits.
-const MAX_BUFFER_COUNT: usize = 256;
+/// Beyond this many queued buffers, a write waits. With buffers of 1 MiB, that is 25 s of history at 30,000 transfers/s.
+const MAX_BUFFER_COUNT: usize = 1_024;
 
 type OutputThread = JoinHandle<io::Result<()>>;
 
