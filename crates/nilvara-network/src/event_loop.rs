@@ -180,3 +180,16 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
         Statistics { sent_bytes, received_bytes, socket_write_count, queue_drop_count, ..statistics }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_are_as_frequent_as_the_buffer_needs() {
+        for (received_bytes, expected_us) in [(0, 5000), (40_000, 5000), (100_000, 2000), (10_000_000, 250)] {
+            let interval = compute_read_interval(Duration::from_millis(4), received_bytes, 50_000);
+            assert_eq!(interval.as_micros(), expected_us, "after {received_bytes} bytes");
+        }
+    }
+}

@@ -25,9 +25,10 @@ const MAX_GROUP_COUNT: usize = 63;
 const MAX_DATAGRAM_BYTES: usize = 1500;
 /// A group of this many datagrams ends at once.
 const FULL_GROUP_COUNT: usize = 24;
-/// A group of this many ends at an age of the round trip divided by the second value.
+/// A group of this many ends at an age of the round trip divided by the second value, or at the third.
 const MIN_GROUP_COUNT: usize = 8;
 const GROUPS_PER_ROUND_TRIP: u32 = 5;
+const MAX_GROUP_AGE: Duration = Duration::from_millis(80);
 /// On a shorter path, a retransmission takes about as long as the wait for the next write.
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(50);
 /// A link sends parity for this long after a loss. That outlasts the gaps between the losses that parity does not hide.
@@ -104,7 +105,8 @@ impl ParityEncoder {
         let last_offset = (buffer.len() - 1) / *segment_bytes * *segment_bytes;
         buffer[..last_offset].chunks(*segment_bytes).for_each(|datagram| _ = self.group.add_datagram(datagram));
         let (group_time, datagram_count) = (*self.group_time.get_or_insert(now), self.group.datagram_count);
-        let is_old = now >= group_time + link.round_trip / GROUPS_PER_ROUND_TRIP && !link.is_bandwidth_limited;
+        let is_old = now >= group_time + MAX_GROUP_AGE.min(link.round_trip / GROUPS_PER_ROUND_TRIP)
+            && !link.is_bandwidth_limited;
         let is_due = datagram_count >= if is_old { MIN_GROUP_COUNT } else { FULL_GROUP_COUNT };
         let parity_bytes = self.group.bytes.len().max(*segment_bytes);
         let mut parity = Vec::new();
@@ -147,5 +149,92 @@ impl ParityDecoder {
         });
         self.group.clear();
         datagram.flatten()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    const MTU_BYTES: usize = 1400;
+    const LINK: LinkState = LinkState {
+        round_trip: Duration::from_millis(200),
+        mtu_bytes: MTU_BYTES,
+        lost_packet_count: 1,
+        is_bandwidth_limited: false,
+    };
+
+    /// Returns the datagrams of one write of `byte_count` bytes, as the kernel would split it.
+    fn encode_random_write(
+        (encoder, rng): (&mut ParityEncoder, &mut StdRng),
+        now: Instant,
+        byte_count: usize,
+        max_segment_bytes: usize,
+    ) -> Vec<Vec<u8>> {
+        let mut buffer = Vec::from_iter((0..byte_count).map(|_| rng.random::<u8>()));
+        let mut segment_bytes = byte_count.min(max_segment_bytes);
+        for datagram in buffer.chunks_mut(segment_bytes) {
+            datagram[..HEADER_BYTES].copy_from_slice(&[rng.random_range(0x40..0x80), 1, 2, 3]);
+        }
+        let expected = Vec::from_iter(buffer.chunks(segment_bytes).map(<[u8]>::to_vec));
+        encoder.encode_write(now, LINK, &mut buffer, &mut segment_bytes);
+        let datagrams = Vec::from_iter(buffer.chunks(segment_bytes).map(<[u8]>::to_vec));
+        assert!(datagrams.iter().filter(|datagram| !is_parity_datagram(datagram)).eq(&expected));
+        datagrams
+    }
+
+    #[test]
+    fn any_one_datagram_of_a_group_is_restored_and_two_are_not() {
+        let (mut encoder, mut rng, start_time) = (ParityEncoder::default(), StdRng::seed_from_u64(1), Instant::now());
+        let datagrams = Vec::from_iter((0..400).flat_map(|index| {
+            let full_count = if rng.random() { 0 } else { rng.random_range(0..32) };
+            let byte_count = full_count * MTU_BYTES + rng.random_range(30..=MTU_BYTES);
+            let now = start_time + Duration::from_millis(20 * index);
+            encode_random_write((&mut encoder, &mut rng), now, byte_count, MTU_BYTES)
+        }));
+        let (mut decoder, mut group_count) = (ParityDecoder::default(), 0);
+        for group in datagrams.split_inclusive(|datagram| is_parity_datagram(datagram)) {
+            let (parity, group) = group.split_last().unwrap();
+            for lost_count in (0..3).filter(|_| is_parity_datagram(parity)) {
+                let first_index = rng.random_range(0..=group.len() - lost_count);
+                let received = group[..first_index].iter().chain(&group[first_index + lost_count..]);
+                received.for_each(|datagram| decoder.record_datagram(datagram));
+                let expected = (lost_count == 1).then(|| &group[first_index][..]);
+                assert_eq!(decoder.restore_datagram(parity).as_deref(), expected);
+            }
+            group_count += 1;
+        }
+        assert!(group_count > 100, "{group_count} groups");
+    }
+
+    #[test]
+    fn a_probe_for_a_larger_mtu_makes_no_larger_parity() {
+        let (mut encoder, mut rng, now) = (ParityEncoder::default(), StdRng::seed_from_u64(1), Instant::now());
+        for full_count in 1..32 {
+            encode_random_write((&mut encoder, &mut rng), now, full_count * MTU_BYTES, MTU_BYTES);
+            assert_eq!(encode_random_write((&mut encoder, &mut rng), now, 1452, 1452).len(), 1);
+            for _ in 0..2 * FULL_GROUP_COUNT {
+                let datagrams = encode_random_write((&mut encoder, &mut rng), now, 100, MTU_BYTES);
+                assert!(datagrams.iter().all(|datagram| datagram.len() <= MTU_BYTES));
+            }
+        }
+    }
+
+    #[test]
+    fn arbitrary_datagrams_cause_no_panic_and_take_bounded_memory() {
+        let (mut decoder, mut rng) = (ParityDecoder::default(), StdRng::seed_from_u64(1));
+        for _ in 0..20_000 {
+            let max_length = [8, 3000][rng.random_range(0..2)];
+            let mut datagram = Vec::from_iter((0..rng.random_range(0..max_length)).map(|_| rng.random_range(0..4)));
+            if rng.random() {
+                assert!(decoder.restore_datagram(&datagram).is_none_or(|bytes| bytes.len() <= MAX_DATAGRAM_BYTES));
+            } else {
+                datagram.iter_mut().take(1).for_each(|byte| *byte = rng.random());
+                decoder.record_datagram(&datagram);
+            }
+            assert!(decoder.group.bytes.len() <= MAX_DATAGRAM_BYTES);
+        }
     }
 }
