@@ -287,7 +287,12 @@ pub(crate) fn merge_records<B: AsRef<[u8]>>(records: &mut Vec<PositionedRecord<B
     let compare_keys = |left: &PositionedRecord<B>, right: &PositionedRecord<B>| {
         left.0.cmp(&right.0).then_with(|| left.1.key_bytes().cmp(right.1.key_bytes()))
     };
-    records.reverse();
     records.sort_by(compare_keys);
-    records.dedup_by(|later, earlier| compare_keys(later, earlier).is_eq());
+    records.dedup_by(|later, earlier| {
+        let has_same_key = compare_keys(later, earlier).is_eq();
+        if has_same_key {
+            std::mem::swap(later, earlier);
+        }
+        has_same_key
+    });
 }

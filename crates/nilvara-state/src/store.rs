@@ -13,7 +13,7 @@ use crate::{
     Key, Position, Record, RecordView,
     commitment::Leaf,
     frame_pages::{FrameAddress, Page},
-    record::{FRAME_BYTES, OVERHEAD_BYTES, PositionedRecord, join_position, merge_records},
+    record::{FRAME_BYTES, OVERHEAD_BYTES, PREFETCH_COUNT, PositionedRecord, join_position, merge_records},
 };
 
 pub type Result<T, E = StoreError> = std::result::Result<T, E>;
@@ -163,8 +163,19 @@ impl WriteBatch {
     /// Yields the last record of each key in ascending order. An absent one removes its key.
     pub fn list_records(&self) -> impl Iterator<Item = (Position, RecordView<'_>)> {
         self.logs.iter().flat_map(|log| {
-            log.iter().for_each(|entry| entry.address.prefetch_record(&self.pages[entry.first_page_index as usize..]));
-            let mut records = Vec::from_iter(log.iter().map(|entry| self.read_entry(entry)));
+            // Sorting the entries is several times faster than comparing records, and the stable sort below then finds one run.
+            let mut order = Vec::from_iter(
+                log.iter().enumerate().map(|(index, entry)| u128::from(entry.position_prefix) << 64 | index as u128),
+            );
+            order.sort_unstable();
+            let mut records = Vec::with_capacity(log.len());
+            for keys in order.chunks(PREFETCH_COUNT) {
+                let entries = keys.iter().map(|&key| &log[key as u64 as usize]);
+                entries
+                    .clone()
+                    .for_each(|entry| entry.address.prefetch_record(&self.pages[entry.first_page_index as usize..]));
+                records.extend(entries.map(|entry| self.read_entry(entry)));
+            }
             merge_records(&mut records);
             records
         })
