@@ -13,7 +13,7 @@ use crate::{
     globals::Globals,
     instructions::InstructionChanges,
     legacy::{LegacyRows, LegacySavepoint},
-    loaded_accounts::LoadedAccounts,
+    loaded_accounts::{AddressFilter, LoadedAccounts},
     pricing::Growth,
     records::{StateReader, create_account_key, create_globals_key, decode_account},
     state::{Delta, Tip},
@@ -108,6 +108,10 @@ impl<'a> DeltaWriter<'a> {
         if let Some(final_records) = &self.final_records {
             self.accounts.load_accounts(addresses, other_keys, &self.tip.overlay, final_records);
         }
+    }
+
+    pub fn build_address_filter(&self) -> AddressFilter {
+        self.accounts.to_address_filter()
     }
 
     /// The account need not be open.

@@ -22,6 +22,7 @@ use crate::{
     delta_writer::{AccountIndex, DeltaWriter, Savepoint},
     globals::Globals,
     instructions::SenderTag,
+    loaded_accounts::AddressFilter,
     operations::Failure,
     prefetch::{BATCH_OPERATION_COUNT, append_other_keys, list_addresses, split_batches},
     pricing::{
@@ -370,6 +371,11 @@ impl<'a> Executor<'a> {
             base_fee,
             use_unit_count,
         }
+    }
+
+    /// The result includes every address that the transactions of [`Self::execute_transactions`] name.
+    pub fn build_address_filter(&self) -> AddressFilter {
+        self.writer.build_address_filter()
     }
 
     /// Encodes the changes, which takes a third of a block's time, and applies them to the tip.

@@ -36,6 +36,23 @@ struct PendingLink {
     link: ChainLink,
 }
 
+/// Includes every address whose account a block has loaded or prefetched. Another one is included with a probability of 2^-32 for each.
+pub struct AddressFilter {
+    indexes: IndexTable,
+    hasher: RandomState,
+}
+
+impl AddressFilter {
+    pub fn may_contain(&self, address: &PublicKey) -> bool {
+        self.indexes.list_values(hash_address(&self.hasher, address)).next().is_some()
+    }
+}
+
+#[inline]
+fn hash_address(hasher: &RandomState, address: &PublicKey) -> u32 {
+    hasher.hash_one(Hash(address.0)) as u32
+}
+
 /// Each block reuses the memory of the last, whose page faults would cost as much as the decoding.
 #[derive(Default)]
 pub struct LoadedAccounts {
@@ -53,15 +70,20 @@ impl LoadedAccounts {
         self.accounts.len()
     }
 
+    pub fn to_address_filter(&self) -> AddressFilter {
+        AddressFilter { indexes: self.indexes.clone(), hasher: self.hasher.clone() }
+    }
+
     #[inline]
     pub fn find_index(&self, address: &PublicKey) -> Option<AccountIndex> {
-        let mut indexes = self.indexes.list_values(self.hash_address(address)).map(|&index| AccountIndex(index));
+        let mut indexes =
+            self.indexes.list_values(hash_address(&self.hasher, address)).map(|&index| AccountIndex(index));
         indexes.find(|&index| self[index].address == *address)
     }
 
     /// `address` must not be loaded yet.
     pub fn insert_account(&mut self, address: &PublicKey, parent_record: RecordView) -> AccountIndex {
-        self.indexes.insert_value(self.hash_address(address), self.accounts.len() as u32);
+        self.indexes.insert_value(hash_address(&self.hasher, address), self.accounts.len() as u32);
         let index = self.push_empty_account(address);
         self.decode_account(index, parent_record);
         index
@@ -77,7 +99,7 @@ impl LoadedAccounts {
         final_records: &RecordCache,
     ) {
         let mut hashed = Vec::with_capacity(3 * BATCH_OPERATION_COUNT);
-        addresses.for_each(|address| hashed.push((self.hash_address(address), address)));
+        addresses.for_each(|address| hashed.push((hash_address(&self.hasher, address), address)));
         self.indexes.reserve_values(hashed.len());
         hashed.iter().for_each(|&(hash, _)| self.indexes.prefetch_slots(hash));
         let first_index = self.accounts.len();
@@ -151,11 +173,6 @@ impl LoadedAccounts {
         }
         self.links.clear();
         self.links.shrink_to(MAX_BUFFERED_COUNT);
-    }
-
-    #[inline]
-    fn hash_address(&self, address: &PublicKey) -> u32 {
-        self.hasher.hash_one(Hash(address.0)) as u32
     }
 
     #[inline]

@@ -10,6 +10,7 @@ const MIN_SLOT_COUNT: usize = 8;
 type Slot<T> = Option<(NonZeroU32, T)>;
 
 /// Values under 32-bit hashes, which no attacker may be able to predict. A few values may have the same hash.
+#[derive(Clone)]
 pub struct ProbingTable<T> {
     /// At most 3/4 are occupied.
     slots: Box<[Slot<T>]>,

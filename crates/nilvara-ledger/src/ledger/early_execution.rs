@@ -8,7 +8,6 @@ use std::{
     time::Duration,
 };
 
-use foldhash::{HashSet, HashSetExt};
 use nilvara_state::run_concurrently;
 use nilvara_types::{Block, Payload, PayloadCommitment, PublicKey, compute_transactions_root, split_payload};
 
@@ -16,18 +15,14 @@ use super::{BuiltPayload, Ledger};
 use crate::{
     BlockContext, ExecutedPayload, PayloadError,
     execution::{ExecutionResults, Executor, count_payload_bytes},
-    prefetch::{list_addresses, split_batches},
+    loaded_accounts::AddressFilter,
 };
 
 /// The result of [`Ledger::execute_early`]. It may be dropped.
 pub struct EarlyExecution {
     built: BuiltPayload,
-    /// The prefixes of the accounts that the transactions name. A reward to another account commutes with them.
-    address_prefixes: HashSet<u64>,
-}
-
-fn get_address_prefix(address: &PublicKey) -> u64 {
-    u64::from_le_bytes(*address.0.first_chunk().expect("a key has 32 bytes"))
+    /// Includes the accounts that the transactions name. A reward to another account commutes with them.
+    addresses: AddressFilter,
 }
 
 impl Ledger {
@@ -38,7 +33,7 @@ impl Ledger {
         rewarded_miners: &[PublicKey],
         transactions: Payload,
     ) -> Result<BuiltPayload, PayloadError> {
-        let built = self.execute_unbound(context, rewarded_miners, transactions)?;
+        let (built, _) = self.execute_unbound(context, rewarded_miners, transactions)?;
         Ok(self.add_summary(built))
     }
 
@@ -47,7 +42,7 @@ impl Ledger {
         context: BlockContext,
         rewarded_miners: &[PublicKey],
         transactions: Payload,
-    ) -> Result<BuiltPayload, PayloadError> {
+    ) -> Result<(BuiltPayload, AddressFilter), PayloadError> {
         let parent_version = self.tree.check_context(context)?;
         self.tree.activate_branch(&mut self.state, &context.parent)?;
         self.tree.mark_superseded_rivals(&self.state);
@@ -58,12 +53,13 @@ impl Ledger {
             || (compute_transactions_root(&transactions), count_payload_bytes(&transactions)),
         );
         let ExecutionResults { rejections, equivalent_times, base_fee, use_unit_count } = executor.take_results();
+        let addresses = executor.build_address_filter();
         let (delta, limit) = (Arc::new(executor.into_delta()), self.genesis.parameters.max_payload_bytes);
         let transactions =
             (if byte_count > limit { Err(PayloadError::TooLarge { byte_count, limit }) } else { result })
                 .inspect_err(|_| self.state.revert_delta(&delta))?;
         self.tree.unbound_delta = Some(delta.clone());
-        Ok(BuiltPayload {
+        let built = BuiltPayload {
             commitment: PayloadCommitment {
                 transaction_count: transactions.len() as u32,
                 transactions_root,
@@ -78,7 +74,8 @@ impl Ledger {
             payload: ExecutedPayload { transactions, rejections: Arc::new(rejections) },
             summary: None,
             delta: Arc::new(OnceLock::from(delta)),
-        })
+        };
+        Ok((built, addresses))
     }
 
     /// Executes `transactions` without rewards, at the estimated ledger time of `context`. Returns `None` if the parent is not
@@ -87,27 +84,21 @@ impl Ledger {
         if !split_payload(&transactions).1.is_empty() {
             return None;
         }
-        let built = self.execute_unbound(context, &[], transactions).ok()?;
-        let mut address_prefixes = HashSet::with_capacity(2 * built.transactions().len());
-        for batch in split_batches(built.transactions()) {
-            address_prefixes.extend(batch.iter().flat_map(list_addresses).map(get_address_prefix));
-        }
-        Some(EarlyExecution { built, address_prefixes })
+        let (built, addresses) = self.execute_unbound(context, &[], transactions).ok()?;
+        Some(EarlyExecution { built, addresses })
     }
 
     /// Like [`Self::check_and_report_payload`], if `early` shows that `block` is valid. Otherwise returns `false`, and that method
     /// must decide.
     pub fn complete_early_execution(
         &mut self,
-        EarlyExecution { built, address_prefixes }: EarlyExecution,
+        EarlyExecution { built, addresses }: EarlyExecution,
         block: &Block,
         now: Duration,
         report_validity: impl FnOnce(&ExecutedPayload),
     ) -> bool {
         let (context, miners) = (BlockContext::from_block(block), block.body().list_rewarded_miners());
-        if self.tree.check_context(context).is_err()
-            || miners.iter().any(|miner| address_prefixes.contains(&get_address_prefix(miner)))
-        {
+        if self.tree.check_context(context).is_err() || miners.iter().any(|miner| addresses.may_contain(miner)) {
             return false;
         }
         let built = self.add_rewards(built, context, &miners);
