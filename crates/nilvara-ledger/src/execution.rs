@@ -8,9 +8,9 @@ mod secondary_ids;
 use std::{borrow::Borrow, ops::RangeInclusive};
 
 use nilvara_types::{
-    Action, Amount, Asset, AssetId, Batch, Content, DEADLINE_BLOCK_VERSION, Genesis, InstructionNumber, InvalidKey,
-    Operation, PlainTransaction, PublicKey, RETIRED_LANES, Rejection, RejectionReason, Rejections, Transaction,
-    TransactionBody, TransactionId, compute_max_use_units, split_payload,
+    Action, Amount, Asset, AssetId, Batch, Content, DEADLINE_BLOCK_VERSION, Genesis, Hash, InstructionNumber,
+    InvalidKey, Operation, PlainTransaction, PublicKey, RETIRED_LANES, Rejection, RejectionReason, Rejections,
+    Transaction, TransactionBody, TransactionId, compute_max_use_units, merkle::RootBuilder, split_payload,
 };
 
 pub use self::secondary_ids::{count_ids, find_heights_key};
@@ -162,6 +162,10 @@ pub enum Execution<'a> {
 }
 
 pub struct ExecutionResults {
+    /// Over the included transactions.
+    pub transactions_root: Hash,
+    /// Their [length](count_payload_bytes).
+    pub payload_bytes: u64,
     pub rejections: Rejections,
     /// The ledger times with which the block has the same results, apart from the demand.
     pub equivalent_times: RangeInclusive<u64>,
@@ -191,6 +195,9 @@ pub struct Executor<'a> {
     free_operation_count: u64,
     free_payment_count: u64,
     transaction_count: u32,
+    /// Fed while a transaction is in the processor's cache.
+    root_builder: RootBuilder,
+    payload_bytes: u64,
     rejections: Rejections,
     /// Includes the instructions that the block has queued or marked, each with the sender of that payment.
     touched_numbers: Vec<(SenderTag, InstructionNumber)>,
@@ -261,6 +268,8 @@ impl<'a> Executor<'a> {
             free_operation_count,
             free_payment_count: compute_max_payment_count(genesis),
             transaction_count: 0,
+            root_builder: RootBuilder::default(),
+            payload_bytes: 0,
             rejections: Rejections::default(),
             touched_numbers: Vec::new(),
         }
@@ -313,6 +322,8 @@ impl<'a> Executor<'a> {
         };
         if matches!(result, Ok(Execution::Included { .. })) {
             self.transaction_count += 1;
+            self.root_builder.push_leaf(transaction.witness_hash());
+            self.payload_bytes += transaction.encoded_length() as u64;
             self.use_unit_count += transaction.count_use_units();
             self.free_operation_count -= transaction.count_operations() as u64;
             return result;
@@ -366,6 +377,8 @@ impl<'a> Executor<'a> {
             self.writer.remove_resolved(self.writer.globals.instructions.next_number - first_number);
         }
         ExecutionResults {
+            transactions_root: std::mem::take(&mut self.root_builder).finish(),
+            payload_bytes: self.payload_bytes,
             rejections: std::mem::take(&mut self.rejections),
             equivalent_times,
             base_fee,

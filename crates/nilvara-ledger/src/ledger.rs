@@ -356,12 +356,14 @@ impl Ledger {
         let mut executor = Executor::new(&self.genesis, &mut self.state, parent_version, context, rewarded_miners);
         let mut transactions = select_transactions(&mut executor, &candidates, limits);
         executor.append_resolutions(&mut transactions, &proposal, selection);
-        let ExecutionResults { rejections, equivalent_times, base_fee, use_unit_count } = executor.take_results();
+        let ExecutionResults { transactions_root, rejections, equivalent_times, base_fee, use_unit_count, .. } =
+            executor.take_results();
         // They are deallocated after the report.
         let _transactions = { candidates }.transactions;
+        debug_assert_eq!(transactions_root, compute_transactions_root(&transactions));
         let commitment = PayloadCommitment {
             transaction_count: transactions.len() as u32,
-            transactions_root: compute_transactions_root(&transactions),
+            transactions_root,
             rejections_hash: rejections.compute_hash(),
             state_root: None,
             base_fee,
@@ -556,12 +558,12 @@ impl Ledger {
         let rewarded_miners = block.body().list_rewarded_miners();
         let mut executor = Executor::new(&self.genesis, &mut self.state, parent_version, context, &rewarded_miners);
         let transaction_count = transactions.len();
-        let (result, encoding_result) = run_concurrently(
-            transaction_count,
-            || executor.execute_payload(transactions.clone()),
-            || check_encoding(&stated, &transactions, self.genesis.parameters.max_payload_bytes),
-        );
-        let results = executor.take_results();
+        let (result, results) = (executor.execute_payload(transactions.clone()), executor.take_results());
+        let (root, byte_count) = match result {
+            Ok(_) => (results.transactions_root, results.payload_bytes),
+            Err(_) => (compute_transactions_root(&transactions), count_payload_bytes(&transactions)),
+        };
+        let encoding_result = check_encoding(&stated, root, byte_count, self.genesis.parameters.max_payload_bytes);
         let payload =
             encoding_result.and(result).and_then(|transactions| check_results(&stated, transactions, results));
         let mut report_validity = Some(report_validity);
@@ -681,12 +683,11 @@ fn update_mempool(
     }
 }
 
-/// Compares `transactions` with the root in `stated`, and their length with `limit`.
-fn check_encoding(stated: &PayloadCommitment, transactions: &[Transaction], limit: u64) -> Result<(), PayloadError> {
-    if compute_transactions_root(transactions) != stated.transactions_root {
+/// Compares the `root` of a payload with that in `stated`, and its `byte_count` with `limit`.
+fn check_encoding(stated: &PayloadCommitment, root: Hash, byte_count: u64, limit: u64) -> Result<(), PayloadError> {
+    if root != stated.transactions_root {
         return Err(PayloadError::TransactionsRoot);
     }
-    let byte_count = count_payload_bytes(transactions);
     if byte_count > limit { Err(PayloadError::TooLarge { byte_count, limit }) } else { Ok(()) }
 }
 

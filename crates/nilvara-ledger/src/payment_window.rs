@@ -191,6 +191,8 @@ impl PaymentWindow {
         if self.open_keys.is_empty() {
             return None;
         }
+        // Otherwise the next block's verdict would wait for that growth.
+        self.shards.iter_mut().for_each(|shard| shard.grow_for_values(self.open_keys.len() * 3 / 2 / SHARD_COUNT));
         let create_record = |(keys, part_index): (&[WindowKey], u32)| {
             Record::new(&create_window_part_key(self.open_height, part_index), keys.as_flattened())
         };

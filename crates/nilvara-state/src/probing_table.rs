@@ -58,7 +58,7 @@ impl<T> ProbingTable<T> {
 
     #[inline]
     pub fn insert_value(&mut self, hash: u32, value: T) {
-        self.grow_if_full();
+        self.grow_for_values(1);
         self.fill_slot(normalize_hash(hash), value);
     }
 
@@ -82,6 +82,14 @@ impl<T> ProbingTable<T> {
                 self.length += 1;
                 None
             }
+        }
+    }
+
+    /// Grows by half now, if `count` more values would make it grow.
+    #[inline]
+    pub fn grow_for_values(&mut self, count: usize) {
+        if 4 * (self.length + count) > 3 * self.slots.len() {
+            self.rebuild_slots(self.slots.len() + self.slots.len() / 2, |_| true);
         }
     }
 
@@ -122,15 +130,8 @@ impl<T> ProbingTable<T> {
     }
 
     #[inline]
-    fn grow_if_full(&mut self) {
-        if 4 * (self.length + 1) > 3 * self.slots.len() {
-            self.rebuild_slots(self.slots.len() + self.slots.len() / 2, |_| true);
-        }
-    }
-
-    #[inline]
     fn find_match_or_vacancy(&mut self, hash: NonZeroU32, mut is_match: impl FnMut(&T) -> bool) -> usize {
-        self.grow_if_full();
+        self.grow_for_values(1);
         let mut index = self.get_first_index(hash);
         while self.slots[index].as_ref().is_some_and(|slot| slot.0 != hash || !is_match(&slot.1)) {
             index = self.get_next_index(index);

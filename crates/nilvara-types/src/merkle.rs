@@ -16,13 +16,46 @@ fn compute_parent_level(level: &[Hash]) -> Vec<Hash> {
     parents
 }
 
-/// Returns the root over `leaves`, or [`Hash::ZERO`] if there are none.
-pub fn compute_root(leaves: impl IntoIterator<Item = Hash>) -> Hash {
-    let mut level: Vec<Hash> = leaves.into_iter().collect();
+fn reduce_levels(mut level: Vec<Hash>) -> Hash {
     while level.len() > 1 {
         level = compute_parent_level(&level);
     }
     level.pop().unwrap_or(Hash::ZERO)
+}
+
+/// Computes a root from one leaf at a time, with buffers that stay in the processor's cache.
+#[derive(Default)]
+pub struct RootBuilder {
+    chunk_roots: Vec<Hash>,
+    open_chunk: Vec<Hash>,
+}
+
+impl RootBuilder {
+    const CHUNK_LENGTH: usize = 1 << 10;
+
+    #[inline]
+    pub fn push_leaf(&mut self, leaf: Hash) {
+        self.open_chunk.push(leaf);
+        if self.open_chunk.len() == Self::CHUNK_LENGTH {
+            self.chunk_roots.push(reduce_levels(compute_parent_level(&self.open_chunk)));
+            self.open_chunk.clear();
+        }
+    }
+
+    /// Returns [`Hash::ZERO`] if there are no leaves.
+    pub fn finish(mut self) -> Hash {
+        if !self.open_chunk.is_empty() {
+            self.chunk_roots.push(reduce_levels(self.open_chunk));
+        }
+        reduce_levels(self.chunk_roots)
+    }
+}
+
+/// Returns the root over `leaves`, or [`Hash::ZERO`] if there are none.
+pub fn compute_root(leaves: impl IntoIterator<Item = Hash>) -> Hash {
+    let mut builder = RootBuilder::default();
+    leaves.into_iter().for_each(|leaf| builder.push_leaf(leaf));
+    builder.finish()
 }
 
 /// Returns the sibling hashes from the leaf at `index` up to the root.

@@ -39,8 +39,14 @@ impl Executor<'_> {
         if resolutions.is_empty() {
             return Ok(transactions);
         }
+        self.commit_to_resolutions(resolutions);
         let resolutions = self.execute_resolutions(resolutions)?;
         Ok(Arc::new(signed.iter().cloned().chain(resolutions).collect()))
+    }
+
+    fn commit_to_resolutions(&mut self, resolutions: &[Transaction]) {
+        resolutions.iter().for_each(|resolution| self.root_builder.push_leaf(resolution.witness_hash()));
+        self.payload_bytes += count_payload_bytes(resolutions);
     }
 
     /// After an error the caller must discard the block.
@@ -87,7 +93,7 @@ impl Executor<'_> {
             Selection::Given([]) => 0,
             _ => MAX_SET_LENGTH,
         };
-        let free_bytes = max_payload_bytes - count_payload_bytes(transactions);
+        let free_bytes = max_payload_bytes - self.payload_bytes;
         let mut entries = self.select_entries(proposal, max_count);
         // The first retry assumes as many instructions per sender as before, and the second only one.
         for is_last_retry in [false, true] {
@@ -104,7 +110,9 @@ impl Executor<'_> {
         let lengths = entries.chunk_by(has_same_sender).flat_map(|run| run.chunks(MAX_OPERATIONS)).map(<[_]>::len);
         let lengths = Vec::from_iter(lengths);
         // A set that fails changes nothing.
-        transactions.extend(self.apply_entries(entries, &lengths).into_iter().flatten());
+        let resolutions = self.apply_entries(entries, &lengths).unwrap_or_default();
+        self.commit_to_resolutions(&resolutions);
+        transactions.extend(resolutions);
     }
 
     /// Returns them by sender and number.

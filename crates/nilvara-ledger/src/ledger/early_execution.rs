@@ -8,13 +8,12 @@ use std::{
     time::Duration,
 };
 
-use nilvara_state::run_concurrently;
-use nilvara_types::{Block, Payload, PayloadCommitment, PublicKey, compute_transactions_root, split_payload};
+use nilvara_types::{Block, Payload, PayloadCommitment, PublicKey, split_payload};
 
 use super::{BuiltPayload, Ledger};
 use crate::{
     BlockContext, ExecutedPayload, PayloadError,
-    execution::{ExecutionResults, Executor, count_payload_bytes},
+    execution::{ExecutionResults, Executor},
     loaded_accounts::AddressFilter,
 };
 
@@ -47,12 +46,15 @@ impl Ledger {
         self.tree.activate_branch(&mut self.state, &context.parent)?;
         self.tree.mark_superseded_rivals(&self.state);
         let mut executor = Executor::new(&self.genesis, &mut self.state, parent_version, context, rewarded_miners);
-        let (result, (transactions_root, byte_count)) = run_concurrently(
-            transactions.len(),
-            || executor.execute_payload(transactions.clone()),
-            || (compute_transactions_root(&transactions), count_payload_bytes(&transactions)),
-        );
-        let ExecutionResults { rejections, equivalent_times, base_fee, use_unit_count } = executor.take_results();
+        let result = executor.execute_payload(transactions);
+        let ExecutionResults {
+            transactions_root,
+            payload_bytes: byte_count,
+            rejections,
+            equivalent_times,
+            base_fee,
+            use_unit_count,
+        } = executor.take_results();
         let addresses = executor.build_address_filter();
         let (delta, limit) = (Arc::new(executor.into_delta()), self.genesis.parameters.max_payload_bytes);
         let transactions =

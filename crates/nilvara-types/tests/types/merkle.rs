@@ -43,3 +43,15 @@ fn roots_of_aligned_chunks_combine_into_the_root() {
         }
     }
 }
+
+/// A path is verified one pair at a time, so it does not depend on how the root's hashes are grouped.
+#[test]
+fn the_root_of_a_large_tree_matches_its_paths() {
+    for leaf_count in [1_023, 1_024, 1_025, 2_048, 3_073, 5_500] {
+        let leaves = create_leaves(leaf_count);
+        let root = compute_root(leaves.clone());
+        for index in [0, 1_022, leaf_count - 1] {
+            assert!(verify_path(&root, leaves[index], index, leaf_count, &build_path(leaves.clone(), index)));
+        }
+    }
+}
