@@ -25,6 +25,11 @@ pub struct Globals {
 }
 
 impl Globals {
+    /// Returns whether `reward_count` rewards can be added to the native supply.
+    pub fn has_supply_for(&self, reward: Amount, reward_count: usize) -> bool {
+        reward.checked_mul(reward_count as u64).and_then(|total| total.checked_add(self.native_supply)).is_some()
+    }
+
     #[inline]
     pub fn get_fee_schedule(&self, genesis: &Genesis) -> FeeSchedule {
         self.fee_schedule.unwrap_or(FeeSchedule::new(genesis.operation_fee))

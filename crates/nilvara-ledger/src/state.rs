@@ -129,9 +129,8 @@ impl State {
     /// state has each miner's native balance, and a supply to which all rewards can be added.
     /// `demand` replaces that of `delta`.
     pub fn append_rewards(&mut self, delta: &mut Delta, miners: &[PublicKey], reward: Amount, demand: Demand) -> bool {
-        let free_supply = Amount::MAX - delta.parent_globals.native_supply;
         if delta.legacy.is_some()
-            || reward.checked_mul(miners.len() as u64).is_none_or(|total| total > free_supply)
+            || !delta.parent_globals.has_supply_for(reward, miners.len())
             || miners.iter().any(|miner| delta.first_native_credits.contains(miner))
         {
             return false;

@@ -109,6 +109,17 @@ struct AnnouncedPayload {
     execution: Option<EarlyExecution>,
 }
 
+/// May be repeated for a block.
+fn report_valid_block(context: &Context, block: &Arc<Block>, payload: &ExecutedPayload, start_time: Instant) {
+    let is_repeated = context.tentative_blocks.read().contains_key(&block.hash());
+    context.insert_tentative_block(block, payload);
+    context.send_input(Input::PayloadChecked { block: block.hash(), verdict: PayloadVerdict::Valid });
+    if !is_repeated {
+        tracing::debug!(height = block.height(), duration = ?start_time.elapsed(), waiting = context.ledger.get_mempool_usage().waiting_count, "executed payload");
+        context.histograms.observe_block(context.read_clocks(), block);
+    }
+}
+
 pub struct LedgerWorker {
     context: Arc<Context>,
     network: Network,
@@ -289,7 +300,13 @@ impl LedgerWorker {
             return self.execute_ready_blocks();
         }
         let block_context = self.estimate_context(description.parent, description.height);
-        let execution = self.ledger.execute_early(block_context, transactions.clone());
+        let (context, start_time) = (&self.context, Instant::now());
+        let execution = self.ledger.execute_early(
+            block_context,
+            transactions.clone(),
+            || context.requested_block.read().clone().filter(|block| block.header().compute_payload_id() == id),
+            |block, payload| report_valid_block(context, block, payload, start_time),
+        );
         crate::phase_log::log_block("executed_early", id);
         self.announced_payload =
             Some(AnnouncedPayload { id, description, transactions: Some(transactions), execution });
@@ -375,12 +392,7 @@ impl LedgerWorker {
         for (block, payload) in candidates {
             let (hash, start_time) = (block.hash(), Instant::now());
             let context = &self.context;
-            let report_validity = |payload: &ExecutedPayload| {
-                context.insert_tentative_block(&block, payload);
-                context.send_input(Input::PayloadChecked { block: hash, verdict: PayloadVerdict::Valid });
-                tracing::debug!(height = block.height(), duration = ?start_time.elapsed(), waiting = context.ledger.get_mempool_usage().waiting_count, "executed payload");
-                context.histograms.observe_block(context.read_clocks(), &block);
-            };
+            let report_validity = |payload: &ExecutedPayload| report_valid_block(context, &block, payload, start_time);
             let announced = self.announced_payload.take_if(|entry| entry.id == block.header().compute_payload_id());
             let now = context.started_at.elapsed();
             if let Some(execution) = announced.and_then(|announced| announced.execution)

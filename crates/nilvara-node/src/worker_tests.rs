@@ -719,3 +719,17 @@ fn an_announced_payload_is_proposed_although_it_must_be_executed_again() {
         true
     });
 }
+
+#[test]
+fn a_block_that_arrives_during_the_early_execution_gets_its_verdict_before_its_own_task() {
+    let (node, mut worker, ..) = Node::start_without_ledger();
+    let ExecutedBlock { block, payload, .. } = node.history.blocks[&1].clone();
+    let description = PayloadDescription::from_header(block.header());
+    worker.handle_task(LedgerTask::CheckEarlyPayload(description)).unwrap();
+    *node.context.requested_block.write() = Some(block.clone());
+    worker
+        .handle_task(LedgerTask::PayloadVerified { block: description.compute_id(), payload, is_valid: true })
+        .unwrap();
+    assert!(node.context.tentative_blocks.read().contains_key(&block.hash()));
+    node.wait_for_input(|input| matches!(input, Input::PayloadChecked { verdict: PayloadVerdict::Valid, .. }));
+}

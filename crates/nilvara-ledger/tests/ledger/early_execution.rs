@@ -35,13 +35,20 @@ fn an_early_execution_changes_no_verdict_and_no_state() {
             };
             let block = create_block(context, &miners, built.commitment());
 
-            let mut reported = None;
-            if let Some(execution) = early.ledger.execute_early(early_context, transactions.clone()) {
+            let (mut reported, mut first_report) = (None, None);
+            let (find_block, report) = (
+                || Some(Arc::new(block.clone())),
+                |_: &_, payload: &ExecutedPayload| first_report = Some(payload.clone()),
+            );
+            if let Some(execution) = early.ledger.execute_early(early_context, transactions.clone(), find_block, report)
+            {
                 let report = |payload: &ExecutedPayload| reported = Some(payload.clone());
                 let is_completed = early.ledger.complete_early_execution(execution, &block, START, report);
                 assert_eq!(is_completed, reported.is_some());
                 completed_count += usize::from(is_completed);
             }
+            // A state root needs the updated tip.
+            assert_eq!(first_report, reported.clone().filter(|_| block.header().payload.state_root.is_none()));
             let verdict = reported.map_or_else(|| early.ledger.check_payload(&block, transactions.clone(), START), Ok);
             assert_eq!(verdict, late.ledger.check_payload(&block, transactions.clone(), START));
             if verdict.is_err() {
@@ -63,9 +70,17 @@ fn an_early_execution_does_not_validate_a_block_with_other_transactions() {
     let (mut leader, mut validator) = (setup.create_chain(), setup.create_chain());
     let (context, announced) = (create_context(&leader.final_block), Arc::new(vec![create_noop(1, 0)]));
     let (block, executed) = leader.propose_block(Selection::Given(&[create_noop(0, 0)]));
-    let execution = validator.ledger.execute_early(context, announced).unwrap();
+    let execution = validator
+        .ledger
+        .execute_early(context, announced, || Some(Arc::new(block.clone())), |_, _| panic!("a verdict is reported"))
+        .unwrap();
     assert!(!validator.ledger.complete_early_execution(execution, &block, START, |_| panic!("a verdict is reported")));
-    assert!(validator.ledger.execute_early(context, Arc::new(vec![create_noop(1, 0), create_noop(1, 5)])).is_none());
+    assert!(
+        validator
+            .ledger
+            .execute_early(context, Arc::new(vec![create_noop(1, 0), create_noop(1, 5)]), || None, |_, _| {})
+            .is_none()
+    );
     assert_eq!(validator.ledger.check_payload(&block, executed.transactions.clone(), START), Ok(executed));
     assert_eq!(validator.finalize_block(&block), leader.finalize_block(&block));
     assert_eq!(validator.get_account(1), leader.get_account(1));
