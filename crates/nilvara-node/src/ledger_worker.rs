@@ -26,8 +26,11 @@ use crate::{
 };
 
 const CONGESTION_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
-/// After this long, one batch of submissions goes before further work on blocks.
+/// After this long, queued submissions go before further work on blocks.
 const MAX_ADMISSION_PAUSE: Duration = Duration::from_millis(100);
+/// They then end with the batch that reaches this many operations. If it were always the first, a few transactions per batch
+/// would fill the queue, and stop the verifiers' own admissions.
+pub const ADMISSION_OPERATION_COUNT: usize = 1_024;
 const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
 /// A leader builds while its parent awaits a certificate or votes, if the mempool fills this fraction of a payload. A smaller
 /// payload is built quickly, and the transactions that arrive during that wait would lose a height. See `journal/early-payloads.md`.
@@ -177,7 +180,7 @@ impl LedgerWorker {
             if submissions.is_empty() {
                 self.last_admission_time = Instant::now();
             } else if self.last_admission_time.elapsed() > MAX_ADMISSION_PAUSE {
-                submissions.try_recv().into_iter().for_each(|batch| self.admit_batch(batch));
+                self.admit_queued_batches(submissions);
             }
             self.context.verifier.record_ledger_progress();
             let evicted = self.ledger.take_evicted();
@@ -463,6 +466,18 @@ impl LedgerWorker {
         self.unchecked_blocks.retain(|_, unchecked| unchecked.block.height() > height);
         self.network.prune(height);
         self.execute_ready_blocks();
+    }
+
+    pub fn admit_queued_batches(&mut self, submissions: &Receiver<Vec<Submission>>) {
+        let mut operation_count = 0;
+        for batch in submissions.try_iter().take(submissions.len()) {
+            let transactions = batch.iter().flat_map(|submission| &submission.transactions);
+            operation_count += transactions.map(|transaction| transaction.count_operations()).sum::<usize>();
+            self.admit_batch(batch);
+            if operation_count >= ADMISSION_OPERATION_COUNT {
+                break;
+            }
+        }
     }
 
     pub fn admit_batch(&mut self, batch: Vec<Submission>) {

@@ -18,7 +18,7 @@ use crate::{
     consensus_worker::{ConsensusTask, ConsensusWorker},
     context::Context,
     engine_launcher::EngineLauncher,
-    ledger_worker::{EARLY_PAYLOAD_DIVISOR, LedgerTask, LedgerWorker},
+    ledger_worker::{ADMISSION_OPERATION_COUNT, EARLY_PAYLOAD_DIVISOR, LedgerTask, LedgerWorker},
     storage_worker::{BatchOrigin, StorageTask, StorageWorker},
     sync_worker::SyncWorker,
     verifier::{Submission, Submitter, run_verifier},
@@ -732,4 +732,19 @@ fn a_block_that_arrives_during_the_early_execution_gets_its_verdict_before_its_o
         .unwrap();
     assert!(node.context.tentative_blocks.read().contains_key(&block.hash()));
     node.wait_for_input(|input| matches!(input, Input::PayloadChecked { verdict: PayloadVerdict::Valid, .. }));
+}
+
+#[test]
+fn a_busy_ledger_admits_several_small_batches_but_only_one_large_batch() {
+    let (node, mut worker, _tasks, queue) = Node::start_without_ledger();
+    let transaction = node.history.blocks[&1].payload[0].clone();
+    assert!(verify_transactions(&node.context.network_id, std::slice::from_ref(&transaction)));
+    for transaction_count in [1, 1, ADMISSION_OPERATION_COUNT, ADMISSION_OPERATION_COUNT, 1, 1] {
+        let transactions = vec![transaction.clone(); transaction_count];
+        node.submissions.send(vec![Submission { transactions, submitter: Submitter::Peer(PeerId(0)) }]).unwrap();
+    }
+    for expected_length in [3, 2, 0] {
+        worker.admit_queued_batches(&queue);
+        assert_eq!(queue.len(), expected_length);
+    }
 }
