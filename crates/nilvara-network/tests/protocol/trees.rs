@@ -123,10 +123,17 @@ fn a_request_to_a_peer_that_has_failed_is_repeated_before_its_timeout() {
     let mut simulation =
         connect_nodes(NetworkConfig { transaction_gossip: GossipStrategy::Pull, ..NetworkConfig::default() }, 6);
     let transactions = create_transactions(0..1);
-    [0, 5].into_iter().for_each(|node_index| submit_transactions(&mut simulation, node_index, &transactions));
-    simulation.run_for(STEP / 2, |_, _, _| {});
+    submit_transactions(&mut simulation, 5, &transactions);
+    let mut has_requested = false;
+    while !has_requested {
+        simulation.run_for(nilvara_network::POLL_INTERVAL, |_, node_index, action| {
+            has_requested |= node_index == 1
+                && matches!(action, Action::Send(_, Frame::Transactions(batch)) if !batch.requests.is_empty());
+        });
+    }
     simulation.nodes[5].side = 1;
+    submit_transactions(&mut simulation, 0, &transactions);
     // The timeout is 330 ms, and node 0 then needs another 80 ms.
-    run_load(&mut simulation, 2 * SECOND / 5, |_| {});
+    run_load(&mut simulation, 18 * STEP, |_| {});
     assert_eq!(simulation.nodes[1].protocol.get_statistics().distinct_transaction_count, 1);
 }
