@@ -63,6 +63,10 @@ impl Consensus {
             return;
         }
         let block = self.chain.tree.find_block(&hash).expect("the tree holds the tip and the candidate");
+        // The answer decides the prepare two heights above. A node that is catching up would revert its ledger for each block.
+        if self.chain.pool.highest_height() >= block.height() + 2 {
+            return;
+        }
         let time = self.pacemaker.find_inclusion_time(block, self.find_notice_time(block));
         if let Some(time) = time.filter(|_| self.find_signer_index().is_some()) {
             let min_age = self.now.monotonic.saturating_sub(time);

@@ -46,6 +46,8 @@ pub struct Node {
     pub delayed_checks: Option<Vec<Input>>,
     /// Whether the engine has emitted [`Effect::ThrottleTransactions`].
     pub has_throttled: bool,
+    /// The height of each [`Effect::CheckOmissions`].
+    pub omission_check_heights: Vec<u64>,
     pub clock_offset_ms: i64,
     /// Is added to the clock in this node's votes only.
     pub vote_time_offset_ms: i64,
@@ -172,6 +174,7 @@ impl Cluster {
             is_lagging: false,
             delayed_checks: None,
             has_throttled: false,
+            omission_check_heights: Vec::new(),
             clock_offset_ms,
             vote_time_offset_ms: 0,
             votes_per_step,
@@ -361,6 +364,7 @@ impl Cluster {
             }
             Effect::CheckEarlyPayload { payload, .. } => self.early_checks.push(payload),
             Effect::DiscardBlocks(hashes) => self.discarded_hashes.extend(hashes),
+            Effect::CheckOmissions { block, .. } => node.omission_check_heights.push(block.height()),
             Effect::Snapshot(snapshot) => node.latest_snapshot = Some(snapshot),
             Effect::RiskLowered { height, vote_risk } => node.lowered_risks.push((height, vote_risk)),
             Effect::ThrottleTransactions(_) => node.has_throttled = true,

@@ -91,3 +91,23 @@ fn leaders_that_omit_votes_are_replaced_within_their_terms() {
     let share = measure_repeated_share(&leaders, 2);
     assert!(share < 0.9, "{share}");
 }
+
+#[test]
+fn a_node_checks_each_height_once_for_omissions_and_none_while_it_catches_up() {
+    let mut cluster = start_cluster();
+    let heights = std::mem::take(&mut cluster.nodes[0].omission_check_heights);
+    assert!(heights.len() > 10 && heights.is_sorted_by(|first, second| first < second), "{heights:?}");
+    cluster.nodes[0].delayed_checks = Some(Vec::new());
+    cluster.run_seconds(5.0);
+    let (verdicts, certified_height) =
+        (cluster.nodes[0].delayed_checks.take().unwrap(), cluster.get_status(1).tip_height);
+    assert!(verdicts.len() > 5);
+    cluster.nodes[0].omission_check_heights.clear();
+    for verdict in verdicts {
+        cluster.nodes[0].inputs.push(verdict);
+        cluster.run_steps(1);
+    }
+    cluster.run_seconds(2.0);
+    let heights = &cluster.nodes[0].omission_check_heights;
+    assert!(heights.first().is_some_and(|height| height + 2 > certified_height), "{heights:?}, {certified_height}");
+}
