@@ -35,6 +35,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Signer weight from work that honest miners did not match](pause-weight.md)
 - [Choosing k, T and the thetas](profiles.md)
 - [When to propose](proposing-policy.md)
+- [Announcing a payload before its block](payload-notices.md)
 - [Prepares far above the tip](provisional-root.md)
 - [Why the published k=51 bound does not apply at 15 s](published-bound.md)
 - [Recovery in place](recovery.md)
