@@ -192,7 +192,9 @@ impl<'a> DeltaWriter<'a> {
     /// Applies the delta to the tip.
     pub fn into_delta(mut self) -> Delta {
         let (parent_globals, segment) = (self.tip.globals, self.tip.window.close_segment());
-        let mut changes = self.take_changes();
+        let mut changes =
+            ChangeListBuilder::with_capacity(self.accounts.count_accounts() * 33 / 32 + self.changes.len() + 8);
+        self.drain_changes(|old, new_value| changes.push_change(old, new_value));
         changes.push_change(
             Record::new(&create_globals_key(), &encode(&parent_globals)).to_view(),
             &encode(&self.globals),
@@ -220,7 +222,9 @@ impl<'a> DeltaWriter<'a> {
     pub fn into_records(mut self) -> Vec<Record> {
         self.tip.globals = self.globals;
         self.tip.legacy.iter_mut().for_each(LegacyRows::clear_log);
-        self.take_changes().finish().list_new_records().map(RecordView::to_record).collect()
+        let mut records = Vec::with_capacity(self.accounts.count_accounts() + self.changes.len());
+        self.drain_changes(|old, value| records.extend((!value.is_empty()).then(|| old.with_value(value))));
+        records
     }
 
     /// Removes the record `old` with `key`, without reading it. This cannot be rolled back.
@@ -229,13 +233,11 @@ impl<'a> DeltaWriter<'a> {
         self.changes.insert(key, Change { old, new });
     }
 
-    fn take_changes(&mut self) -> ChangeListBuilder {
-        let mut changes =
-            ChangeListBuilder::with_capacity(self.accounts.count_accounts() * 33 / 32 + self.changes.len() + 8);
-        self.accounts.move_changes(&mut changes);
+    /// Calls `push_change` with the parent's record and the new value of each key, which may be equal.
+    fn drain_changes(&mut self, mut push_change: impl FnMut(RecordView, &[u8])) {
+        self.accounts.drain_changes(&mut push_change);
         self.tip.account_buffer = std::mem::take(&mut self.accounts);
-        self.changes.drain().for_each(|(_, Change { old, new })| changes.push_change(old.to_view(), new.value()));
-        changes
+        self.changes.drain().for_each(|(_, Change { old, new })| push_change(old.to_view(), new.value()));
     }
 
     fn read_parent_record(&self, key: &Key) -> Record {

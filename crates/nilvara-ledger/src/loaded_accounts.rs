@@ -2,11 +2,11 @@
 
 use std::{
     hash::BuildHasher,
-    ops::{Index, IndexMut, Range},
+    ops::{Index, IndexMut},
 };
 
 use foldhash::quality::RandomState;
-use nilvara_state::{ChangeListBuilder, Key, Overlay, RecordCache, RecordView, prefetch_value};
+use nilvara_state::{Key, Overlay, RecordCache, RecordView, prefetch_value};
 use nilvara_types::{ChainLink, Hash, OutcomeChain, PublicKey};
 
 use crate::{account::Account, hashed_slab::IndexTable, prefetch::BATCH_OPERATION_COUNT, records::create_account_key};
@@ -26,7 +26,8 @@ pub struct LoadedAccount {
     pub is_changed: bool,
     link_count: u32,
     /// In [`LoadedAccounts::parent_records`].
-    parent_record: Range<u32>,
+    parent_record_start: usize,
+    parent_record_length: u16,
 }
 
 struct PendingLink {
@@ -138,14 +139,14 @@ impl LoadedAccounts {
         self.links.push(PendingLink { account, depth, link });
     }
 
-    /// Adds the changed accounts to `changes`, and removes all.
-    pub fn move_changes(&mut self, changes: &mut ChangeListBuilder) {
+    /// Calls `push_change` with the parent's record and the new value of each changed account, and removes all accounts.
+    pub fn drain_changes(&mut self, mut push_change: impl FnMut(RecordView, &[u8])) {
         self.hash_links();
         let mut bytes = Vec::new();
-        for LoadedAccount { account, parent_record, .. } in self.accounts.iter().filter(|loaded| loaded.is_changed) {
-            account.encode(&mut bytes);
-            let parent_bytes = &self.parent_records[parent_record.start as usize..parent_record.end as usize];
-            changes.push_change(RecordView::from_bytes(parent_bytes), &bytes);
+        for loaded in self.accounts.iter().filter(|loaded| loaded.is_changed) {
+            loaded.account.encode(&mut bytes);
+            let parent_bytes = &self.parent_records[loaded.parent_record_start..][..loaded.parent_record_length.into()];
+            push_change(RecordView::from_bytes(parent_bytes), &bytes);
         }
         self.indexes = IndexTable::default();
         self.accounts.clear();
@@ -178,17 +179,24 @@ impl LoadedAccounts {
     #[inline]
     fn push_empty_account(&mut self, &address: &PublicKey) -> AccountIndex {
         let account = Account::default();
-        self.accounts.push(LoadedAccount { address, account, is_changed: false, link_count: 0, parent_record: 0..0 });
+        self.accounts.push(LoadedAccount {
+            address,
+            account,
+            is_changed: false,
+            link_count: 0,
+            parent_record_start: 0,
+            parent_record_length: 0,
+        });
         AccountIndex(self.accounts.len() as u32 - 1)
     }
 
     #[inline]
     fn decode_account(&mut self, index: AccountIndex, parent_record: RecordView) {
-        let start = self.parent_records.len() as u32;
+        let loaded = &mut self.accounts[index.0 as usize];
+        loaded.parent_record_start = self.parent_records.len();
+        loaded.parent_record_length = parent_record.as_bytes().len().try_into().expect("a record has under 64 KiB");
         self.parent_records.extend_from_slice(parent_record.as_bytes());
-        let end = self.parent_records.len().try_into().expect("the loaded accounts have less than 4 GiB");
-        self[index].parent_record = start..end;
-        self[index].account.decode_fields(parent_record.value()).expect("every record is well-formed");
+        loaded.account.decode_fields(parent_record.value()).expect("every record is well-formed");
     }
 }
 

@@ -216,6 +216,10 @@ impl<B: AsRef<[u8]>> Record<B> {
         &self.as_bytes()[get_key_length(self.as_bytes())..]
     }
 
+    pub fn with_value(&self, value: &[u8]) -> Record {
+        Record::from_parts(self.key_bytes(), value)
+    }
+
     pub fn kind(&self) -> u8 {
         self.as_bytes()[1]
     }
