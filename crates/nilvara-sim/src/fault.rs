@@ -31,6 +31,9 @@ pub enum Fault {
     PayloadDelay(Duration),
     /// Adds this time to each later payload check of the nodes.
     NodePayloadDelay(Vec<usize>, Duration),
+    /// Gives each of the nodes, or all nodes if the list is empty, one ledger thread that needs about this time to build,
+    /// execute or apply 1,000 transfers.
+    LedgerTime(Vec<usize>, Duration),
     /// Loses the attestations and certificates of this phase and the later one. Heartbeats still arrive.
     DropAttestations(Phase),
     /// Limits each of the nodes, or of all nodes if the list is empty, to this many Mbit/s each way.
@@ -57,7 +60,10 @@ impl Fault {
         let mut indexes = match self {
             Self::Partition(sides) => sides.concat(),
             Self::Crash(nodes) | Self::Backup(nodes) | Self::Restart(nodes, _) | Self::Clock(nodes, _) => nodes.clone(),
-            Self::Delay(delay) | Self::PayloadDelay(delay) | Self::NodePayloadDelay(_, delay)
+            Self::Delay(delay)
+            | Self::PayloadDelay(delay)
+            | Self::NodePayloadDelay(_, delay)
+            | Self::LedgerTime(_, delay)
                 if *delay > MAX_EXTRA_DELAY =>
             {
                 bail!("delay is {delay:?}, the limit is {MAX_EXTRA_DELAY:?}")
@@ -73,6 +79,7 @@ impl Fault {
                 bail!("the loss is {}%, expected 0% to 50%", loss * 100.0)
             }
             Self::NodePayloadDelay(nodes, _)
+            | Self::LedgerTime(nodes, _)
             | Self::Miner(nodes, _)
             | Self::Bandwidth(nodes, _)
             | Self::Loss(nodes, _) => nodes.clone(),
@@ -136,6 +143,8 @@ impl FromStr for ScheduledFault {
             ["delay", delay] => Fault::Delay(parse_duration(delay)?),
             ["payload-delay", delay] => Fault::PayloadDelay(parse_duration(delay)?),
             ["payload-delay", delay, nodes] => Fault::NodePayloadDelay(parse_nodes(nodes)?, parse_duration(delay)?),
+            ["ledger-time", time] => Fault::LedgerTime(Vec::new(), parse_duration(time)?),
+            ["ledger-time", time, nodes] => Fault::LedgerTime(parse_nodes(nodes)?, parse_duration(time)?),
             ["drop-attestations"] => Fault::DropAttestations(Phase::Prepare),
             ["drop-commits"] => Fault::DropAttestations(Phase::Commit),
             ["bandwidth", rate] => Fault::Bandwidth(Vec::new(), parse_quantity(rate, "Mbit")?),
@@ -155,7 +164,7 @@ impl FromStr for ScheduledFault {
             ["clock", nodes, step] => Fault::Clock(parse_nodes(nodes)?, parse_clock_step(step)?),
             _ => bail!(
                 "expected a time and one of: partition NODES..., delay DURATION, payload-delay DURATION [NODES], \
-                 bandwidth RATE [NODES], loss PERCENT [NODES], \
+                 ledger-time DURATION [NODES], bandwidth RATE [NODES], loss PERCENT [NODES], \
                  drop-attestations, drop-commits, heal, load RATE, miner NODES FACTOR, crash NODES, backup NODES, \
                  restart NODES [current|old|empty], clock NODES [-]DURATION"
             ),

@@ -110,6 +110,7 @@ impl Cluster {
         for block in blocks {
             let payload = self.workload.get_payload(&block.hash());
             self.get_process(index).mempool.record_payload(now, &payload);
+            self.run_ledger_task(index, payload.transaction_count, None);
             self.execute_command(index, Command::ReleaseTransactions(self.workload.list_transactions(&block.hash())));
         }
         self.execute_command(index, Command::Prune { final_height });
@@ -142,6 +143,7 @@ impl Cluster {
             LocalEvent::SyncInput(input) => self.handle_sync_input(index, input),
             LocalEvent::Frame(peer, frame) => self.get_transport().queue_frame(index, peer, frame),
             LocalEvent::PayloadChecked(hash) => self.report_verdict(index, hash),
+            LocalEvent::LedgerTask(transfer_count, event) => self.run_ledger_task(index, transfer_count, event),
             LocalEvent::SigningStateWritten { signing_state, blocks, messages } => {
                 let disk = &mut self.nodes[index].disk;
                 (disk.signing_state, disk.is_trusted) = (Some(signing_state), true);

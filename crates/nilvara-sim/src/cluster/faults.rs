@@ -24,6 +24,10 @@ impl Cluster {
             Fault::NodePayloadDelay(indexes, delay) => {
                 indexes.iter().for_each(|index| self.nodes[*index].payload_delay = *delay);
             }
+            Fault::LedgerTime(indexes, time) => {
+                let selected = (0..self.honest_count).filter(|index| indexes.is_empty() || indexes.contains(index));
+                selected.for_each(|index| self.nodes[index].transfer_time = *time / 1_000);
+            }
             Fault::DropAttestations(phase) => self.conditions.first_dropped_phase = Some(*phase),
             Fault::Bandwidth(indexes, bandwidth) => {
                 self.update_hosts(indexes, |host| host.bandwidth = *bandwidth);

@@ -102,6 +102,7 @@ impl Cluster {
             mining_distance: draw_exponential(&mut random),
             clock_offset_ms: 0,
             payload_delay: Duration::ZERO,
+            transfer_time: Duration::ZERO,
             disk: Disk::new(),
             backup: Disk::new(),
             extra_hash_rate: 0.0,

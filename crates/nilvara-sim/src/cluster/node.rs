@@ -59,6 +59,8 @@ pub(super) enum LocalEvent {
     /// A frame that the attacker has delayed.
     Frame(PeerId, Frame),
     PayloadChecked(Hash),
+    /// The ledger thread processes this many transfers, and then the event occurs.
+    LedgerTask(u32, Option<Box<LocalEvent>>),
     SigningStateWritten {
         signing_state: Vec<u8>,
         blocks: Vec<Arc<Block>>,
@@ -90,6 +92,8 @@ pub(super) struct Process {
     pub events: BTreeMap<Duration, Vec<LocalEvent>>,
     /// When the verification of the queued cold payloads ends.
     pub verifier_idle_at: Duration,
+    /// When the queued [`LocalEvent::LedgerTask`]s end.
+    pub ledger_idle_at: Duration,
     pub sync: Option<Box<SyncWorker>>,
 }
 
@@ -114,6 +118,8 @@ pub(super) struct Node {
     pub mining_distance: f64,
     pub clock_offset_ms: i64,
     pub payload_delay: Duration,
+    /// Of [`crate::Fault::LedgerTime`], per transfer.
+    pub transfer_time: Duration,
     pub disk: Disk,
     pub backup: Disk,
     /// `None` while the node is down.

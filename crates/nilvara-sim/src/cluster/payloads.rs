@@ -20,8 +20,9 @@ impl Cluster {
             Some((_, time, commitment)) => (commitment, time.saturating_sub(self.now)),
             None => self.select_payload(index, request),
         };
+        let transfer_count = commitment.transaction_count * u32::from(early_payload.is_none());
         let input = Input::PayloadBuilt { request_id: request.request_id, commitment };
-        self.schedule_event(index, build_time, LocalEvent::Input(input));
+        self.schedule_ledger_task(index, self.now + build_time, transfer_count, LocalEvent::Input(input));
     }
 
     pub(super) fn build_early_payload(&mut self, index: usize, parent: Hash, height: u64, content: PayloadContent) {
@@ -32,7 +33,8 @@ impl Cluster {
         let (commitment, build_time) = self.select_payload(index, &request);
         if commitment.transaction_count > 0 {
             self.get_process(index).early_payload = Some((parent, self.now + build_time, commitment));
-            self.schedule_event(index, build_time, LocalEvent::Input(Input::EarlyPayloadBuilt { parent, commitment }));
+            let event = LocalEvent::Input(Input::EarlyPayloadBuilt { parent, commitment });
+            self.schedule_ledger_task(index, self.now + build_time, commitment.transaction_count, event);
         }
     }
 
@@ -52,6 +54,29 @@ impl Cluster {
             self.options.parameters.is_snapshot_height(request.height).then(|| LEDGER_MANIFEST.compute_root());
         let payload = self.workload.get_payload(&commitment.rejections_hash);
         (commitment, if self.is_honest(index) { payload.compute_check_time() } else { Duration::ZERO })
+    }
+
+    /// Schedules `event` for `time`, or after a ledger task that is queued then if the node has a `transfer_time`.
+    fn schedule_ledger_task(&mut self, index: usize, time: Duration, transfer_count: u32, event: LocalEvent) {
+        let event = match self.nodes[index].transfer_time.is_zero() {
+            true => event,
+            false => LocalEvent::LedgerTask(transfer_count, Some(Box::new(event))),
+        };
+        self.get_process(index).schedule_event(time, event);
+    }
+
+    /// Occupies the ledger thread, and then reports the duration to the engine as a node does.
+    pub(super) fn run_ledger_task(&mut self, index: usize, transfer_count: u32, event: Option<Box<LocalEvent>>) {
+        let (now, transfer_time) = (self.now, self.nodes[index].transfer_time);
+        if transfer_time.is_zero() {
+            return;
+        }
+        let duration = (transfer_time * transfer_count).mul_f64(self.random.random_range(0.5..1.5));
+        let process = self.get_process(index);
+        process.ledger_idle_at = process.ledger_idle_at.max(now) + duration;
+        for event in [LocalEvent::Input(Input::LedgerBusy(duration))].into_iter().chain(event.map(|event| *event)) {
+            process.schedule_event(process.ledger_idle_at, event);
+        }
     }
 
     pub(super) fn check_omissions(&mut self, index: usize, hash: Hash, min_age: Duration) {
@@ -124,8 +149,9 @@ impl Cluster {
             true => self.payload_delay.mul_f64(self.random.random_range(0.5..1.0)),
             false => Duration::ZERO,
         } + self.nodes[index].payload_delay;
-        let extra_delay = extra_delay * u32::from(self.workload.get_payload(&hash).transaction_count > 0);
-        self.get_process(index).schedule_event(checked_at + extra_delay, LocalEvent::PayloadChecked(hash));
+        let transfer_count = self.workload.get_payload(&hash).transaction_count;
+        let checked_at = checked_at + extra_delay * u32::from(transfer_count > 0);
+        self.schedule_ledger_task(index, checked_at, transfer_count, LocalEvent::PayloadChecked(hash));
     }
 
     /// Reports the payload valid, or waits for that of the parent.

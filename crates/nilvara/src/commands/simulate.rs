@@ -79,7 +79,8 @@ pub struct Arguments {
     bandwidth: u32,
     /// A time and a fault: `20s partition 0-3 4-7`, `20s delay 5s`, `80s heal`, `20s load 12000`, `20s crash 0,2`,
     /// `20s payload-delay 2s`, `20s backup 0`, `40s restart 0 [current|old|empty]`, `20s miner 0 10x`,
-    /// `20s bandwidth 25Mbit [0-3]`, `20s loss 1% [0-3]` or `20s clock 0 -5m`. Repeatable.
+    /// `0s ledger-time 4ms [0-3]` (per 1,000 transfers), `20s bandwidth 25Mbit [0-3]`, `20s loss 1% [0-3]` or
+    /// `20s clock 0 -5m`. Repeatable.
     #[arg(long = "fault", value_name = "FAULT")]
     faults: Vec<ScheduledFault>,
     /// Repeats the faults with this period.
