@@ -62,6 +62,8 @@ pub struct TreeBlock {
     pub(crate) is_signed: bool,
     /// Whether an effect has written the block to the disk.
     pub(crate) is_persisted: bool,
+    /// When the engine inserted the block.
+    pub(crate) arrival_time: Duration,
     /// The time from the request of the payload to its validation.
     pub(crate) payload_duration: Duration,
     pub(crate) bound: BlockBound,
@@ -97,6 +99,7 @@ impl TreeBlock {
             is_relayed: false,
             is_signed: false,
             is_persisted: false,
+            arrival_time: Duration::ZERO,
             payload_duration: Duration::ZERO,
             bound,
             expired_time: None,

@@ -98,6 +98,7 @@ impl Consensus {
         let mut entry = TreeBlock::new(&self.genesis.parameters, block.clone(), epoch, state, source, bound);
         let is_expired = source != LOCAL_PEER
             && self.chain.vote_expiry.has_expired_votes(self.parameters(), &self.chain.tree, block);
+        entry.arrival_time = self.now.monotonic;
         entry.expired_time = is_expired.then_some(self.now.monotonic);
         self.chain.tree.insert_block(entry);
         self.mark_stale_blocks(u64::MAX);

@@ -82,8 +82,7 @@ impl Consensus {
                 }
                 continue;
             }
-            let approval_deadline =
-                round.get_approval_deadline(frozen_rank, is_payload_pending) + build_time + ledger_time;
+            let header_time = round.get_approval_deadline(frozen_rank, is_payload_pending) + build_time;
             let is_expected = round.leaders().get(index + 1).is_some_and(|next| next.1 > frozen_rank);
             let unsigned_count = self.count_unsigned_heights(&leader);
             if is_expected && unsigned_count == 0 && rank <= MAX_PAYLOAD_RANK {
@@ -105,8 +104,9 @@ impl Consensus {
             is_payload_pending |= !is_validated && block.stage != Stage::Invalid;
             remaining_count = remaining_count.saturating_sub(is_validated.into());
             if best_block.is_none() && is_validated {
-                best_block = Some((hash, due_time));
-                self.pacemaker.approval_deadline = approval_deadline;
+                let block = self.chain.tree.find_block(&hash).expect("the tree holds a relayed block");
+                best_block = Some((hash, due_time + self.pacemaker.compute_size_delay(&round, block, rank)));
+                self.pacemaker.approval_deadline = self.pacemaker.compute_approval_deadline(&round, block, header_time);
             } else if best_block.is_some() && self.has_honest_prepare(hash) {
                 supported_rival.get_or_insert(hash);
             }

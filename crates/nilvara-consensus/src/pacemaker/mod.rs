@@ -77,6 +77,8 @@ pub(crate) struct Pacemaker {
     /// How long a leader may need for its payload: twice the longest recent task of the local ledger, since the leader's can
     /// be busy with another. See `journal/lost-region.md`.
     pub ledger_time: Duration,
+    /// Of the largest recent payload. It decays like `ledger_time`.
+    recent_transaction_count: u32,
     pub backoff: Backoff,
     payload_limit: PayloadLimit,
     throttle: Throttle,
@@ -100,6 +102,7 @@ impl Pacemaker {
             predicted_parent: Hash::ZERO,
             last_round_duration: Duration::MAX,
             ledger_time: Duration::ZERO,
+            recent_transaction_count: 0,
             backoff: Backoff::default(),
             payload_limit: PayloadLimit::default(),
             throttle: Throttle::default(),
@@ -113,6 +116,31 @@ impl Pacemaker {
     /// The limit bounds what an attacker gains from an expensive block.
     pub fn record_ledger_time(&mut self, timing: &Timing, duration: Duration) {
         self.ledger_time = self.ledger_time.max((2 * duration).min(timing.delay_bound / 2));
+    }
+
+    /// Returns the transaction count of `block` relative to half of `recent_transaction_count`, and at most 1.
+    fn compute_size_factor(&self, block: &TreeBlock) -> f64 {
+        let (count, full_count) = (block.block.header().payload.transaction_count, self.recent_transaction_count / 2);
+        if count >= full_count { 1.0 } else { f64::from(count) / f64::from(full_count) }
+    }
+
+    /// Returns how much later than its rank `block` is due (rule L2). A small block is ready long before a full one of the
+    /// same rank, and would use that lead to displace a better leader's full block. See `journal/late-blocks.md`.
+    pub fn compute_size_delay(&self, round: &Round, block: &TreeBlock, rank: usize) -> Duration {
+        let missing_share =
+            if (1..=MAX_PAYLOAD_RANK).contains(&rank) { 1.0 - self.compute_size_factor(block) } else { 0.0 };
+        (round.get_fetch_allowance() + self.ledger_time).mul_f64(missing_share)
+    }
+
+    /// Returns the time until which a prepare approves `block`, whose header is due at `header_time` from an idle leader
+    /// (rule L7). Half of `ledger_time` is for the build, and half for the execution, which only a full block needs.
+    pub fn compute_approval_deadline(&self, round: &Round, block: &TreeBlock, header_time: Duration) -> Duration {
+        let header_deadline = header_time + self.ledger_time / 2;
+        let size_factor = if block.has_transactions() { self.compute_size_factor(block) } else { 0.0 };
+        match block.arrival_time <= header_deadline {
+            true => header_deadline + (round.get_fetch_allowance() + self.ledger_time / 2).mul_f64(size_factor),
+            false => Duration::ZERO,
+        }
     }
 
     fn reelects_leaders(&self) -> bool {
@@ -214,6 +242,8 @@ impl Pacemaker {
         let tip = tree.tip();
         let ledger_time = self.ledger_time;
         self.ledger_time = ledger_time * 3 / 4;
+        let decayed_count = self.recent_transaction_count / 4 * 3;
+        self.recent_transaction_count = decayed_count.max(tip.block.header().payload.transaction_count);
         let rivals = tree.list_blocks(first_height..=tip.height());
         let rivals =
             Vec::from_iter(rivals.filter(|block| block.epoch == tip.epoch && block.get_prepare_time().is_none()));

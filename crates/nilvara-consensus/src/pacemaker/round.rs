@@ -97,7 +97,13 @@ impl Round {
         rival.map_or(Duration::ZERO, |(_, end_time)| end_time)
     }
 
-    /// Returns the time until which a signer approves a block of `rank` (rule L7). An honest leader meets it.
+    /// Returns how much longer than an empty block a payload may take to a signer, without the time for ledgers.
+    pub(crate) fn get_fetch_allowance(&self) -> Duration {
+        2 * (self.get_rank_delay(0, true) - self.delay)
+    }
+
+    /// Returns the time by which the header of a block of `rank` must arrive for an approval (rule L7), without the time for
+    /// ledgers.
     pub fn get_approval_deadline(&self, rank: usize, is_payload_pending: bool) -> Duration {
         self.get_proposal_time(rank, is_payload_pending) + 2 * self.get_rank_delay(rank, is_payload_pending)
     }

@@ -1,6 +1,6 @@
 //! Rule L7.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use nilvara_consensus::{Input, is_term_start};
 use nilvara_types::{ConsensusMessage, PublicKey};
@@ -61,7 +61,12 @@ fn complaints_about_omitted_transactions_end_a_term_only_if_they_outweigh_the_ap
 
 #[test]
 fn a_leader_whose_blocks_are_late_is_not_elected_again() {
+    assert_late_leaders_are_replaced(0);
+}
+
+fn assert_late_leaders_are_replaced(transaction_count: u32) {
     let mut cluster = start_cluster();
+    cluster.transaction_count = transaction_count;
     // These blocks arrive after the approval deadline, and before another block has a certificate.
     cluster.nodes[..3].iter_mut().for_each(|node| node.send_delay = Duration::from_millis(375));
     let keys = Vec::from_iter(cluster.nodes[..3].iter().map(|node| node.key.public_key()));
@@ -72,6 +77,29 @@ fn a_leader_whose_blocks_are_late_is_not_elected_again() {
         let (height, leader) = window[2];
         assert_eq!(leader, cluster.nodes[11].engine.leader_draw().list_leaders(height)[0], "height {height}");
     }
+}
+
+#[test]
+fn the_time_for_a_payload_is_granted_only_to_a_block_with_transactions() {
+    for (transaction_count, expected) in [(1_000, 1.0..=1.0), (0, 0.0..=0.3)] {
+        let mut cluster = start_cluster();
+        cluster.transaction_count = transaction_count;
+        // Each verdict takes four further steps, so that a signer prepares over `2d` after the start of the height.
+        let mut queues = vec![VecDeque::from(vec![Vec::new(); 4]); cluster.nodes.len()];
+        let leaders = list_leaders(&mut cluster, |cluster| {
+            for (node, queue) in cluster.nodes.iter_mut().zip(&mut queues) {
+                queue.push_back(node.delayed_checks.replace(Vec::new()).unwrap_or_default());
+                node.inputs.extend(queue.pop_front().unwrap());
+            }
+        });
+        let share = measure_repeated_share(&leaders, 2);
+        assert!(expected.contains(&share), "transaction_count {transaction_count}: {share}");
+    }
+}
+
+#[test]
+fn a_leader_whose_headers_are_late_gets_no_time_for_its_payload() {
+    assert_late_leaders_are_replaced(1_000);
 }
 
 #[test]

@@ -85,3 +85,33 @@ fn signers_with_a_longer_timeout_follow_the_prepares_of_a_third() {
     });
     assert!(step_count <= expected + 2, "{step_count} steps against {expected}");
 }
+
+#[test]
+fn an_empty_block_of_a_worse_rank_does_not_displace_a_slow_full_block() {
+    let mut cluster = start_cluster();
+    cluster.transaction_count = 1_000;
+    cluster.run_seconds(2.0);
+    let first_height = cluster.get_status(0).tip_height + 2;
+    // The best leader's build takes five more steps. Every other leader builds an empty block at once.
+    let mut queues = vec![VecDeque::from(vec![Vec::new(); 5]); NODE_COUNT];
+    while cluster.get_status(0).tip_height < first_height + 12 {
+        for (index, queue) in queues.iter_mut().enumerate() {
+            let (mut payloads, node) = (take_built_payloads(&mut cluster, index), &mut cluster.nodes[index]);
+            if node.engine.round().is_some_and(|round| round.leaders()[0].0 != node.key.public_key()) {
+                for mut payload in payloads.drain(..) {
+                    let Input::PayloadBuilt { commitment, .. } = &mut payload else { unreachable!() };
+                    commitment.transaction_count = 0;
+                    node.inputs.push(payload);
+                }
+            }
+            queue.push_back(payloads);
+            node.inputs.extend(queue.pop_front().unwrap());
+        }
+        cluster.run_steps(1);
+    }
+    let tree = cluster.nodes[0].engine.tree();
+    for block in tree.list_ancestors(tree.tip().hash()).take(12) {
+        let block_count = tree.list_blocks(block.height()..=block.height()).count();
+        assert!(block.has_transactions() && block_count > 1, "height {}, block_count {block_count}", block.height());
+    }
+}
