@@ -278,15 +278,17 @@ impl CertificatePool {
         Some(self.signed_heights[usize::from(self.checkpoint().table.find_index(key)?)])
     }
 
-    /// Returns whether over a third of the weight has signed `statement`, and not `rival`.
+    /// Returns whether over a third of the weight has signed `statement` and not `rival`, which has no more signers.
     pub(crate) fn has_honest_signer(&self, statement: &Statement, rival: Option<&Statement>) -> bool {
-        let rival_signers = rival.and_then(|rival| self.tallies.get(rival)).map(|tally| tally.signatures.keys());
+        let rival = rival.and_then(|rival| self.tallies.get(rival));
+        let rival_signers = rival.map(|tally| tally.signatures.keys());
         let has_exclusive_third = |tally: &Tally| {
             let common_signers =
                 rival_signers.into_iter().flatten().filter(|index| tally.signatures.contains_key(index));
             let get_weight =
                 |index: &SignerIndex| u128::from(self.checkpoint().table.signers[usize::from(*index)].weight);
             3 * (tally.weight - common_signers.map(get_weight).sum::<u128>()) > self.total_weight
+                && rival.is_none_or(|rival| rival.weight <= tally.weight)
         };
         self.certificates.contains_key(statement) || self.tallies.get(statement).is_some_and(has_exclusive_third)
     }

@@ -164,7 +164,7 @@ impl Consensus {
         self.has_exclusive_support(hash, None)
     }
 
-    /// Returns whether over a third of the weight has prepared the block `hash`, and not `rival`.
+    /// Returns whether over a third of the weight has prepared the block `hash` and not `rival`, which has no more prepares.
     fn has_exclusive_support(&self, hash: Hash, rival: Option<Hash>) -> bool {
         self.chain.tree.find_block(&hash).is_some_and(|block| {
             let build_statement =

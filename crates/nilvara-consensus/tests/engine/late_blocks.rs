@@ -109,13 +109,9 @@ fn signers_switch_at_once_if_a_third_has_prepared_only_the_late_block() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_late_block_gets_no_certificate_after_most_signers_have_prepared_the_rival() {
     let scenario = Scenario { reordering_nodes: 11..13, has_late_prepares: true, ..Scenario::default() };
     let [rival_count, late_count] = scenario.count_prepares();
     assert!(rival_count >= 8, "only {rival_count} nodes have prepared the rival");
-    assert!(
-        late_count < 8,
-        "known issue: {late_count} nodes have prepared the late block, and {rival_count} the rival"
-    );
+    assert!(late_count < 8, "{late_count} nodes have prepared the late block, and {rival_count} the rival");
 }
