@@ -17,7 +17,10 @@ const MAX_UNCOMMITTED_HEIGHTS: u64 = 32;
 
 /// A leader without a signature at this many heights up to the tip delays no other (rule L2). Its heartbeats would show a
 /// failure only after `5Δ`. An attacker can hide signatures, so the heights that it wins thus raise the backoff score, which ends this.
-const SILENT_HEIGHT_COUNT: u64 = 2;
+/// Signatures on the tip can be in transit when a height starts, but no longer when a `rank` above 0 proposes.
+fn get_silent_height_count(rank: usize) -> u64 {
+    if rank == 0 { 2 } else { 1 }
+}
 
 /// Returns whether `blocks` disqualify their leader (rule L4). It may replace one with transactions by one without.
 fn has_twin_blocks(blocks: &[&TreeBlock]) -> bool {
@@ -95,7 +98,7 @@ impl Consensus {
                 if is_expected && has_twin_blocks(&Vec::from_iter(self.list_round_blocks(&leader))) {
                     skipped_count += 1;
                     self.pacemaker.backoff.record_equivocation();
-                } else if is_expected && self.is_skipped_as_silent(&leader) {
+                } else if is_expected && self.is_skipped_as_silent(&leader, rank) {
                     skipped_count += 1;
                 }
                 continue;
@@ -186,13 +189,13 @@ impl Consensus {
     /// Returns the leaders of a child of `parent` that are expected to have rank 0. Only the last is expected to propose.
     pub(super) fn list_first_leaders(&self, parent: Hash) -> Vec<PublicKey> {
         let mut leaders = self.list_likely_leaders(parent);
-        let is_awaited = |key: &PublicKey| self.is_expected_leader(key) && !self.is_skipped_as_silent(key);
+        let is_awaited = |key: &PublicKey| self.is_expected_leader(key) && !self.is_skipped_as_silent(key, 0);
         leaders.truncate(leaders.iter().position(is_awaited).map_or(0, |index| index + 1));
         leaders
     }
 
-    fn is_skipped_as_silent(&self, leader: &PublicKey) -> bool {
-        self.count_unsigned_heights(leader) >= SILENT_HEIGHT_COUNT && self.pacemaker.backoff.is_score_low()
+    fn is_skipped_as_silent(&self, leader: &PublicKey, rank: usize) -> bool {
+        self.count_unsigned_heights(leader) >= get_silent_height_count(rank) && self.pacemaker.backoff.is_score_low()
     }
 
     /// Rules L3, T3 and C5.

@@ -8,11 +8,15 @@ use crate::cluster::{Cluster, Disk};
 
 const NODE_COUNT: usize = 8;
 
-/// Draws the leaders of every height, so that each node is often the best.
 fn start_cluster() -> Cluster {
-    let mut cluster = Cluster::new(NODE_COUNT);
+    start_cluster_of(NODE_COUNT)
+}
+
+/// Draws the leaders of every height, so that each node is often the best.
+fn start_cluster_of(node_count: usize) -> Cluster {
+    let mut cluster = Cluster::new(node_count);
     cluster.options.variant = Some(Variant::DrawnLeaders);
-    for index in 0..NODE_COUNT {
+    for index in 0..node_count {
         cluster.nodes[index] = cluster.create_node(cluster.nodes[index].key.clone(), Disk::default(), true);
     }
     cluster.connect_nodes();
@@ -114,4 +118,32 @@ fn an_empty_block_of_a_worse_rank_does_not_displace_a_slow_full_block() {
         let block_count = tree.list_blocks(block.height()..=block.height()).count();
         assert!(block.has_transactions() && block_count > 1, "height {}, block_count {block_count}", block.height());
     }
+}
+
+#[test]
+fn failed_leaders_in_a_row_cost_one_view_timeout() {
+    let [expected, step_count] = [1, 3].map(|failed_count| {
+        let mut cluster = start_cluster_of(16);
+        let list_leaders = |cluster: &Cluster| {
+            let engine = &cluster.nodes[NODE_COUNT - 1].engine;
+            let keys = engine.leader_draw().list_leaders(engine.tree().tip().height() + 2).into_iter().take(3);
+            Vec::from_iter(keys.map(|key| cluster.nodes.iter().position(|node| node.key.public_key() == key).unwrap()))
+        };
+        // The leaders fail at the start of the height before theirs, whose own leader stays.
+        let next_leader = |cluster: &Cluster| cluster.nodes[0].engine.round().map(|round| round.leaders()[0].0);
+        let is_suitable = |cluster: &Cluster| {
+            let is_needed = |index: &usize| {
+                *index == NODE_COUNT - 1
+                    || next_leader(cluster).is_none_or(|key| key == cluster.nodes[*index].key.public_key())
+            };
+            !list_leaders(cluster).iter().any(is_needed)
+        };
+        while {
+            measure_longest_height(&mut cluster, 1, |_| {});
+            !is_suitable(&cluster)
+        } {}
+        list_leaders(&cluster).into_iter().take(failed_count).for_each(|index| cluster.nodes[index].is_paused = true);
+        measure_longest_height(&mut cluster, 2, |_| {})
+    });
+    assert_eq!(step_count, expected);
 }
