@@ -8,7 +8,11 @@ use super::{
     legacy_basis::{LEGACY_BASIS_VERSION, LegacyBasis},
     recovery::RecoveryRecord,
 };
-use crate::{Effect, SetupError, finality::vote_bound::extract_nonce, signing::DurableState};
+use crate::{
+    Effect, SetupError,
+    finality::vote_bound::{VoteRequirement, extract_nonce},
+    signing::DurableState,
+};
 
 /// The first byte of the encoded limits and certificates.
 pub const SIGNING_STATE_VERSION: u8 = 2;
@@ -62,10 +66,22 @@ pub(super) fn decode_durable_records(
 }
 
 impl Consensus {
+    /// Returns whether the prepare of the candidate `hash` is due. A leader signs its own block only when the others can,
+    /// because that prepare is its anchor, whose age counts against the vote bound. See `journal/vote-bound-latency.md`.
+    fn poll_prepare_time(&mut self, hash: Hash) -> bool {
+        let own_block = self.chain.tree.find_block(&hash).filter(|block| block.block.header().leader == self.key);
+        let Some((block, round)) = own_block.zip(self.round()) else { return true };
+        let payload_durations = self.chain.tree.list_ancestors(hash).take(3).map(|block| block.payload_duration);
+        let payload_duration = payload_durations.max().unwrap_or_default().min(self.timing.payload_delay);
+        let time = block.arrival_time + round.transit_time + payload_duration;
+        self.get_vote_requirement() == VoteRequirement::None || self.has_honest_prepare(hash) || self.poll_timer(time)
+    }
+
     /// Rules S1, S2 and S4.
     pub(super) fn sign_statements(&mut self) {
         let Some(signer_index) = self.find_signer_index().filter(|_| self.can_sign()) else { return };
-        let signed = self.signer.select_statements(&mut self.chain, self.pacemaker.candidate);
+        let candidate = self.pacemaker.candidate.filter(|hash| self.poll_prepare_time(*hash));
+        let signed = self.signer.select_statements(&mut self.chain, candidate);
         if signed.is_empty() {
             return;
         }

@@ -161,10 +161,11 @@ impl Pacemaker {
     ) {
         // Heartbeats can mistake a clock offset for delay. The duration of a round cannot.
         let delay = context.monitor.measure_median_delay(context.now, context.table).min(self.last_round_duration);
+        let transit_time = delay.min(self.last_round_duration / 2).min(context.timing.delay_bound);
         // Payloads reach a lagging node later than heartbeats.
         let delay = if context.monitor.is_lagging(context.now, &context.monitor.key) { Duration::MAX } else { delay };
-        self.round =
-            Some(Round::new(*context.timing, position, start_time, self.is_in_backoff(), delay, expected_leaders));
+        let round = Round::new(*context.timing, position, start_time, self.is_in_backoff(), delay, expected_leaders);
+        self.round.insert(round).transit_time = transit_time;
         self.update_order(context);
         let prepare_time = context.tree.tip().get_prepare_time().unwrap_or(context.now);
         self.notice_schedule.record_round_start(context.now, position.1, prepare_time);

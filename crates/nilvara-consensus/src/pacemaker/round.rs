@@ -20,6 +20,8 @@ pub struct Round {
     pub is_in_backoff: bool,
     /// The message delay `d` that the timeouts allow for.
     pub delay: Duration,
+    /// The delay that the heartbeats show, without the minimum of the timeouts.
+    pub(crate) transit_time: Duration,
     /// Each possible leader with its rank, best first. Ranks ascend, and may repeat.
     leaders: Vec<(PublicKey, usize)>,
     /// The leaders that were expected to propose at `start_time`.
@@ -46,6 +48,7 @@ impl Round {
             start_time,
             is_in_backoff,
             delay,
+            transit_time: Duration::ZERO,
             leaders: Vec::new(),
             expected_leaders,
             first_candidate: None,

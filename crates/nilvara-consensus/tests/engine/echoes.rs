@@ -45,3 +45,19 @@ fn echoes_do_not_let_a_third_of_the_reference_rate_meet_the_vote_bound() {
         assert_eq!(cluster.get_status(0).final_height, 0, "send_delay_ms is {send_delay_ms}");
     }
 }
+
+#[test]
+fn a_leader_finalizes_its_block_as_soon_as_the_other_signers_on_slow_links() {
+    let mut cluster = Cluster::new(12);
+    cluster.has_echoes = true;
+    cluster.nodes.iter_mut().for_each(|node| node.send_delay = Duration::from_millis(1_500));
+    cluster.run_seconds(40.0);
+    let height = cluster.get_status(0).tip_height + 2;
+    let mut step_counts = [0_u32; 12];
+    for _ in 0..8 * 24 {
+        cluster.run_steps(1);
+        (0..12).for_each(|index| step_counts[index] += u32::from(cluster.get_status(index).final_height < height));
+    }
+    let (min_count, max_count) = (step_counts.iter().min().unwrap(), step_counts.iter().max().unwrap());
+    assert!(*max_count < 8 * 24 && max_count - min_count <= 2, "{step_counts:?}");
+}
