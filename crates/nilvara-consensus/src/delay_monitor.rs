@@ -43,6 +43,8 @@ struct Sample {
     is_unmeasured: bool,
     is_trusted: bool,
     is_signing: bool,
+    /// Whether a heartbeat of this run has said that it signs, and all later ones that its disk is trusted.
+    has_signed: bool,
     is_lagging: bool,
     /// When a heartbeat last said that the signer lags, other than just after `return_time`.
     lag_time: Option<Duration>,
@@ -81,6 +83,8 @@ pub(crate) struct Weights {
     pub possibly_timely: u128,
     /// Is timely, and says that it signs.
     pub signing: u128,
+    /// Is present, and has signed since its start, so that it needs no waiver (rule R3). It may be suspended.
+    pub resumed: u128,
     /// Is timely, and says that it signs and lags.
     pub lagging: u128,
     /// Has restarted within the last two heartbeat intervals.
@@ -193,6 +197,7 @@ impl DelayMonitor {
             is_unmeasured,
             is_trusted,
             is_signing,
+            has_signed: is_signing || is_trusted && previous.is_some_and(|sample| sample.has_signed),
             is_lagging,
             lag_time: (is_lagging && !is_catching_up)
                 .then_some(now.monotonic)
@@ -224,7 +229,12 @@ impl DelayMonitor {
     /// Returns the sample of `key` unless it is overdue. One lost heartbeat is tolerated.
     fn find_present_sample(&self, now: Duration, key: &PublicKey) -> Option<Sample> {
         if *key == self.key {
-            return Some(Sample { is_signing: true, is_lagging: now < self.lag_end_time, ..Sample::default() });
+            return Some(Sample {
+                is_signing: true,
+                has_signed: true,
+                is_lagging: now < self.lag_end_time,
+                ..Sample::default()
+            });
         }
         let timeout = 2 * self.timing.heartbeat_interval + self.timing.delay_bound;
         self.samples.get(key).copied().filter(|sample| now <= sample.arrival_time + timeout)
@@ -280,6 +290,7 @@ impl DelayMonitor {
             weights.possibly_timely += weight * u128::from(self.is_timely(&sample) || sample.is_unmeasured);
             let signing_weight = weight * u128::from(self.is_timely(&sample) && sample.is_signing);
             weights.signing += signing_weight;
+            weights.resumed += weight * u128::from(sample.has_signed);
             weights.lagging += signing_weight * u128::from(sample.is_lagging);
         }
         self.weights = weights;

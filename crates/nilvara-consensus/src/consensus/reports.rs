@@ -71,7 +71,9 @@ impl Consensus {
     fn needs_waiver(&self) -> bool {
         let weights = self.monitor.weights();
         let is_overdue = |round: &Round| self.now.monotonic >= round.start_time + self.timing.waiver_timeout;
-        let is_stalled = !is_quorum(weights.signing, weights.total) || self.round().is_some_and(is_overdue);
+        // The round of a suspended node starts again when it resumes.
+        let round = self.round().filter(|_| self.monitor.find_suspension_reason().is_none());
+        let is_stalled = !is_quorum(weights.resumed, weights.total) || round.is_some_and(is_overdue);
         let is_signer =
             self.signer.rules.is_resumed() && !self.signer.is_key_in_use && self.finality.conflict.is_none();
         is_signer && (is_stalled || self.signer.is_next_height_locked(&self.chain))

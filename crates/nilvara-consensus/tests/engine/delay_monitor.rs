@@ -142,3 +142,23 @@ fn a_clock_step_is_not_confused_with_a_simultaneous_change_of_the_delay() {
         assert!(signing.is_signing && signing.late_weight_share == 0.0, "step_ms {step_ms}: {signing:?}");
     }
 }
+
+#[test]
+fn signers_commit_every_height_once_a_brief_excess_of_the_delay_has_ended() {
+    for excess_step_count in [32, 64] {
+        let mut cluster = Cluster::new(4);
+        let set_delay = |cluster: &mut Cluster, delay_ms| {
+            cluster.nodes.iter_mut().for_each(|node| node.send_delay = Duration::from_millis(delay_ms))
+        };
+        set_delay(&mut cluster, 1_625);
+        cluster.run_seconds(40.0);
+        set_delay(&mut cluster, 2_125);
+        cluster.run_steps(excess_step_count);
+        assert!(!cluster.get_status(0).signing.is_signing, "no suspension after {excess_step_count} steps");
+        set_delay(&mut cluster, 1_625);
+        cluster.wait_until(10, |cluster| (0..4).all(|index| cluster.get_status(index).signing.is_signing));
+        let height = cluster.get_status(0).tip_height + 1;
+        cluster.wait_until(20, |cluster| cluster.get_status(0).committed_height >= height);
+        assert_eq!(cluster.get_status(0).committed_height, height, "excess_step_count {excess_step_count}");
+    }
+}
