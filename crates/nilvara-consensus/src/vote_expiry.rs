@@ -71,11 +71,12 @@ impl VoteExpiry {
         }
     }
 
-    /// Records that signing resumes. The node has not seen its downtime, so it compares the chain's timestamps with `wall_ms`.
-    pub fn record_resumption(&mut self, wall_ms: u64, tree: &BlockTree) {
-        let blocks = tree.list_ancestors(tree.tip().hash()).take(TIMESTAMP_COUNT);
+    /// Records that signing resumes on `tip`, or may. The node has not seen its downtime, so it compares the chain's timestamps
+    /// with `wall_ms`.
+    pub fn record_resumption(&mut self, wall_ms: u64, tree: &BlockTree, tip: &TreeBlock) {
+        let blocks = tree.list_ancestors(tip.hash()).take(TIMESTAMP_COUNT);
         let age_ms = compute_median(blocks.map(|block| block.block.compute_vote_time_ms().abs_diff(wall_ms)));
-        self.record_stall(tree.tip().height(), Duration::from_millis(age_ms) > self.timing.vote_expiry_timeout);
+        self.record_stall(tip.height(), Duration::from_millis(age_ms) > self.timing.vote_expiry_timeout);
     }
 
     fn record_stall(&mut self, tip_height: u64, has_expired: bool) {

@@ -96,6 +96,10 @@ impl Consensus {
         let bound = self.finality.votes.create_bound(block, &parent.bound, self.find_signer_index());
         let epoch = block.get_epoch(self.parameters().epoch_length);
         let mut entry = TreeBlock::new(&self.genesis.parameters, block.clone(), epoch, state, source, bound);
+        // A block that arrives before the node resumes must not evade rule C7.
+        if source != LOCAL_PEER && !self.signer.rules.is_resumed() && block.height() > self.chain.tree.tip().height() {
+            self.chain.vote_expiry.record_resumption(self.now.wall_ms, &self.chain.tree, parent);
+        }
         let is_expired = source != LOCAL_PEER
             && self.chain.vote_expiry.has_expired_votes(self.parameters(), &self.chain.tree, block);
         entry.arrival_time = self.now.monotonic;

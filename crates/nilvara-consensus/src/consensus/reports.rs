@@ -176,7 +176,7 @@ impl Consensus {
     pub(super) fn record_resumption(&mut self) {
         self.finality.catch_up_height.get_or_insert(self.chain.tree.tip().height());
         self.signer.resume_position.get_or_insert(self.get_signing_position());
-        self.chain.vote_expiry.record_resumption(self.now.wall_ms, &self.chain.tree);
+        self.chain.vote_expiry.record_resumption(self.now.wall_ms, &self.chain.tree, self.chain.tree.tip());
     }
 
     /// Rules R2 and R3, with this node's tip as `H`.

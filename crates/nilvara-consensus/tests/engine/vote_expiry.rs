@@ -76,6 +76,19 @@ fn only_a_block_with_many_unknown_votes_from_a_long_stall_is_delayed() {
 }
 
 #[test]
+fn a_block_that_arrives_before_a_restarted_node_has_resumed_is_delayed_too() {
+    for (seconds, expected) in [(15.0, true), (30.0, false)] {
+        let (mut cluster, index) = stall_cluster(seconds);
+        let block = inject_block(&mut cluster, index, VoteParent::Ancestor, 3_000);
+        cluster.restart_node(index, None);
+        cluster.run_steps(4);
+        cluster.inject_message(index, ConsensusMessage::Block(block.clone()));
+        cluster.run_seconds(1.0);
+        assert_eq!(cluster.nodes[index].engine.candidate() == Some(block.hash()), expected, "after {seconds} s");
+    }
+}
+
+#[test]
 fn a_delayed_block_is_prepared_after_its_delay_or_once_a_third_has_prepared_it() {
     for (signer_count, is_delayed) in [(1, true), (2, false)] {
         let (mut cluster, index) = stall_cluster(15.0);
