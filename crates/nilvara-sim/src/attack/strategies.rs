@@ -142,9 +142,8 @@ impl Strategy for Balance {
         let plan = ranks.keys.first().copied().map(plan_late_block);
         // The honest block needs a payload check, so the rival may have to follow it by that time.
         let release = Trigger::RivalPrepares(if participant.random.random() { 0.0 } else { f64::EPSILON });
-        // Signers follow the honest block unless a third prepares only the rival (rule L4), which may need the attacker.
-        let prepare = participant.tree().tip().height().is_multiple_of(2).then_some(Trigger::IMMEDIATE);
-        Vec::from_iter(plan.map(|plan| BlockPlan { release, audience: Audience::Share(0.0..0.5), prepare, ..plan }))
+        // Signers follow the honest block unless the rival has as many prepares (rule L4), so the attacker signs at once.
+        Vec::from_iter(plan.map(|plan| BlockPlan { release, audience: Audience::Share(0.0..0.5), ..plan }))
     }
 
     fn run_step(&mut self, participant: &mut Participant) -> Option<Arc<Block>> {
