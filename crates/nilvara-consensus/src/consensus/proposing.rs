@@ -7,9 +7,9 @@ use nilvara_types::{ConsensusMessage, Hash, PayloadCommitment, PendingReason, Ph
 
 use super::Consensus;
 use crate::{
-    Effect, LOCAL_PEER, MAX_PAYLOAD_RANK, PayloadContent, PayloadRequest, Round, Stage, TreeBlock,
+    Effect, LOCAL_PEER, PayloadContent, PayloadRequest, Round, Stage, TreeBlock,
     chain::DRAW_COUNT,
-    pacemaker::{Context, Pacemaker, Proposal},
+    pacemaker::{Context, Pacemaker, Proposal, is_payload_rank},
 };
 
 /// A leader proposes no transactions further above its committed block, and signers prepare none twice as far (rule C5).
@@ -88,11 +88,12 @@ impl Consensus {
             let header_time = round.get_approval_deadline(frozen_rank, is_payload_pending) + build_time;
             let is_expected = round.leaders().get(index + 1).is_some_and(|next| next.1 > frozen_rank);
             let unsigned_count = self.count_unsigned_heights(&leader);
-            if is_expected && unsigned_count == 0 && rank <= MAX_PAYLOAD_RANK {
+            let may_have_payload = is_payload_rank(rank, is_payload_pending);
+            if is_expected && unsigned_count == 0 && may_have_payload {
                 build_time += ledger_time;
             }
             if is_due && leader == self.key && self.can_sign() && !self.is_abstaining(&leader) {
-                self.propose_block(rank);
+                self.propose_block(may_have_payload);
             }
             let Some(block) = self.relay_blocks(&round, &leader) else {
                 if is_expected && has_twin_blocks(&Vec::from_iter(self.list_round_blocks(&leader))) {
@@ -108,7 +109,8 @@ impl Consensus {
             remaining_count = remaining_count.saturating_sub(is_validated.into());
             if best_block.is_none() && is_validated {
                 let block = self.chain.tree.find_block(&hash).expect("the tree holds a relayed block");
-                best_block = Some((hash, due_time + self.pacemaker.compute_size_delay(&round, block, rank)));
+                let size_delay = self.pacemaker.compute_size_delay(&round, block);
+                best_block = Some((hash, due_time + size_delay * u32::from(rank > 0 && may_have_payload)));
                 self.pacemaker.approval_deadline = self.pacemaker.compute_approval_deadline(&round, block, header_time);
             } else if best_block.is_some() && self.has_honest_prepare(hash) {
                 supported_rival.get_or_insert(hash);
@@ -199,8 +201,8 @@ impl Consensus {
     }
 
     /// Rules L3, T3 and C5.
-    fn select_content(&self, rank: usize) -> PayloadContent {
-        match rank <= MAX_PAYLOAD_RANK && self.list_round_blocks(&self.key).next().is_none() {
+    fn select_content(&self, may_have_payload: bool) -> PayloadContent {
+        match may_have_payload && self.list_round_blocks(&self.key).next().is_none() {
             true => self.select_early_content(self.chain.tree.tip().height() + 1),
             false => PayloadContent::Given(Arc::default()),
         }
@@ -313,7 +315,7 @@ impl Consensus {
     }
 
     /// Rule L3. Requests the payload, and publishes the block once that is built.
-    fn propose_block(&mut self, rank: usize) {
+    fn propose_block(&mut self, may_have_payload: bool) {
         // A block of this key from before a restart counts as its proposal. Signers that refuse its payload, or cannot
         // fetch it in time, can still prepare an empty block.
         let is_overdue = self.pacemaker.replacement_time.is_some_and(|time| time <= self.now.monotonic);
@@ -345,7 +347,7 @@ impl Consensus {
             timestamp_ms: draft.timestamp_ms(),
             fee_change: draft.body().get_fee_change(),
             rewarded_miners: draft.body().list_rewarded_miners(),
-            content: self.select_content(rank),
+            content: self.select_content(may_have_payload),
         }));
         self.pacemaker.proposal = Some(Proposal { request_id, draft, commitment: None });
     }

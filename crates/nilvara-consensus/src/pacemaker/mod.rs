@@ -13,6 +13,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use foldhash::HashSet;
 use nilvara_types::{Hash, Parameters, PayloadCommitment, PublicKey, SignerTable};
 pub use reelection::{is_approval, is_term_start};
+pub(crate) use round::is_payload_rank;
 pub use round::{MAX_PAYLOAD_RANK, Round};
 
 use self::{
@@ -124,12 +125,10 @@ impl Pacemaker {
         if count >= full_count { 1.0 } else { f64::from(count) / f64::from(full_count) }
     }
 
-    /// Returns how much later than its rank `block` is due (rule L2). A small block is ready long before a full one of the
-    /// same rank, and would use that lead to displace a better leader's full block. See `journal/late-blocks.md`.
-    pub fn compute_size_delay(&self, round: &Round, block: &TreeBlock, rank: usize) -> Duration {
-        let missing_share =
-            if (1..=MAX_PAYLOAD_RANK).contains(&rank) { 1.0 - self.compute_size_factor(block) } else { 0.0 };
-        (round.get_fetch_allowance() + self.ledger_time).mul_f64(missing_share)
+    /// Returns how much later `block` is due if a better leader is expected (rule L2). A small block is ready long before a full
+    /// one of its rank, and would use that lead to displace the better leader's full block. See `journal/late-blocks.md`.
+    pub fn compute_size_delay(&self, round: &Round, block: &TreeBlock) -> Duration {
+        (round.get_fetch_allowance() + self.ledger_time).mul_f64(1.0 - self.compute_size_factor(block))
     }
 
     /// Returns the time until which a prepare approves `block`, whose header is due at `header_time` from an idle leader

@@ -7,8 +7,15 @@ use nilvara_types::{Hash, PublicKey};
 
 use crate::timing::Timing;
 
-/// Worse ranks propose no transactions (rule L3).
+/// While a better payload is pending, worse ranks propose no transactions (rule L3).
 pub const MAX_PAYLOAD_RANK: usize = 2;
+/// Replaces [`MAX_PAYLOAD_RANK`] otherwise. The better leaders have then failed, and their payloads are not too slow.
+const MAX_SUBSTITUTE_RANK: usize = 4;
+
+/// Returns whether a leader of `rank` proposes transactions.
+pub(crate) fn is_payload_rank(rank: usize, is_payload_pending: bool) -> bool {
+    rank <= if is_payload_pending { MAX_PAYLOAD_RANK } else { MAX_SUBSTITUTE_RANK }
+}
 
 /// The view timeout in message delays. Nodes start a height within one delay of each other, and a block takes another.
 const VIEW_TIMEOUT_FACTOR: f64 = 2.5;
@@ -77,7 +84,7 @@ impl Round {
     /// payload in transit, waits longer.
     fn get_rank_delay(&self, rank: usize, is_payload_pending: bool) -> Duration {
         let payload_delay = self.timing.payload_delay * u32::from(is_payload_pending);
-        let empty_block_delay = self.timing.delay_bound / 4 * u32::from(rank > MAX_PAYLOAD_RANK);
+        let empty_block_delay = self.timing.delay_bound / 4 * u32::from(!is_payload_rank(rank, is_payload_pending));
         (payload_delay + empty_block_delay).clamp(self.delay, self.timing.delay_bound)
     }
 

@@ -147,3 +147,21 @@ fn failed_leaders_in_a_row_cost_one_view_timeout() {
     });
     assert_eq!(step_count, expected);
 }
+
+#[test]
+fn the_substitute_of_four_leaders_without_a_block_proposes_transactions_within_a_second() {
+    let mut cluster = start_cluster();
+    cluster.transaction_count = 1_000;
+    let expected = measure_longest_height(&mut cluster, 4, |_| {});
+    // The four best leaders sign, and never finish their builds.
+    let step_count = measure_longest_height(&mut cluster, 2, |cluster| {
+        for index in 0..NODE_COUNT {
+            let (engine, key) = (&cluster.nodes[index].engine, cluster.nodes[index].key.public_key());
+            if engine.round().is_some_and(|round| round.leaders()[..4].iter().any(|leader| leader.0 == key)) {
+                take_built_payloads(cluster, index);
+            }
+        }
+        assert!(cluster.nodes[0].engine.tree().tip().has_transactions());
+    });
+    assert!(step_count <= expected + 8, "{step_count} steps against {expected}");
+}
