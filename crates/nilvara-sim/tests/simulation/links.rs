@@ -85,7 +85,7 @@ fn finality_continues_although_a_large_payload_precedes_the_limit_for_a_slow_quo
 #[test]
 #[should_panic(expected = "known issue")]
 fn finality_continues_although_a_withholding_attacker_makes_the_quorum_need_slow_nodes() {
-    let measure_stall_seconds = |faults: &[&str]| {
+    let measure_stall_seconds = |faults: &[&str], seed| {
         let options = SimulationOptions {
             network: NetworkModel::Links,
             delay_mode: DelayMode::Ordinary,
@@ -95,13 +95,16 @@ fn finality_continues_although_a_withholding_attacker_makes_the_quorum_need_slow
             attacker_key_count: 16,
             max_duration: Duration::from_secs(if faults.is_empty() { 30 } else { 90 }),
             faults: faults.iter().map(|fault| fault.parse().unwrap()).collect(),
-            ..SimulationOptions::new(Profile::Fast, 7, u64::MAX, 0)
+            ..SimulationOptions::new(Profile::Fast, 7, u64::MAX, seed)
         };
         run_simulation(&options).unwrap().longest_stall_seconds
     };
-    assert!(measure_stall_seconds(&[]) < 15.0);
-    let seconds = measure_stall_seconds(&["10s bandwidth 1Mbit 0-1"]);
-    assert!(seconds < 25.0, "known issue: finality has stalled for {seconds} s");
+    assert!(measure_stall_seconds(&[], 0) < 15.0);
+    // The result depends on the blocks' hashes. About one seed in four shows the issue.
+    for seed in 0..24 {
+        let seconds = measure_stall_seconds(&["10s bandwidth 1Mbit 0-1"], seed);
+        assert!(seconds < 25.0, "known issue: finality has stalled for {seconds} s with seed {seed}");
+    }
 }
 
 #[test]
