@@ -27,6 +27,8 @@ pub(crate) struct VoteExpiry {
     first_included_height: u64,
     /// The votes below this height have expired.
     first_valid_height: u64,
+    /// `first_valid_height` after a stall that preceded this node's start. The votes that it holds may be from that stall.
+    unseen_stall_height: u64,
 }
 
 /// Returns the ancestors of `parent` from `first_height` up, and those of `uncles` that descend from them. An uncle's own
@@ -51,7 +53,14 @@ impl VoteExpiry {
     }
 
     pub fn new(timing: Timing, now: Duration) -> Self {
-        Self { timing, position: (0, 0), position_time: now, first_included_height: 0, first_valid_height: 0 }
+        Self {
+            timing,
+            position: (0, 0),
+            position_time: now,
+            first_included_height: 0,
+            first_valid_height: 0,
+            unseen_stall_height: 0,
+        }
     }
 
     /// Records the tip's `position`, and the height of the highest known certificate.
@@ -76,7 +85,11 @@ impl VoteExpiry {
     pub fn record_resumption(&mut self, wall_ms: u64, tree: &BlockTree, tip: &TreeBlock) {
         let blocks = tree.list_ancestors(tip.hash()).take(TIMESTAMP_COUNT);
         let age_ms = compute_median(blocks.map(|block| block.block.compute_vote_time_ms().abs_diff(wall_ms)));
-        self.record_stall(tip.height(), Duration::from_millis(age_ms) > self.timing.vote_expiry_timeout);
+        let has_expired = Duration::from_millis(age_ms) > self.timing.vote_expiry_timeout;
+        self.record_stall(tip.height(), has_expired);
+        if has_expired {
+            self.unseen_stall_height = self.first_valid_height;
+        }
     }
 
     fn record_stall(&mut self, tip_height: u64, has_expired: bool) {
@@ -119,8 +132,10 @@ impl VoteExpiry {
         if block.height() > self.first_valid_height {
             return expired.next().is_some();
         }
-        let unknown =
-            expired.filter(|vote| tree.find_votes(&vote.parent()).is_none_or(|votes| !votes.contains_vote(vote)));
+        let is_stall_unseen = self.unseen_stall_height == self.first_valid_height;
+        let unknown = expired.filter(|vote| {
+            is_stall_unseen || tree.find_votes(&vote.parent()).is_none_or(|votes| !votes.contains_vote(vote))
+        });
         unknown.count() > parameters.get_vote_limit() / UNKNOWN_VOTE_DIVISOR
     }
 }

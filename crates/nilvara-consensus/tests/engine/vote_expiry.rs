@@ -77,14 +77,18 @@ fn only_a_block_with_many_unknown_votes_from_a_long_stall_is_delayed() {
 
 #[test]
 fn a_block_that_arrives_before_a_restarted_node_has_resumed_is_delayed_too() {
-    for (seconds, expected) in [(15.0, true), (30.0, false)] {
+    for (seconds, published_count, expected) in [(15.0, 0, true), (30.0, 0, false), (30.0, 3_000, false)] {
         let (mut cluster, index) = stall_cluster(seconds);
         let block = inject_block(&mut cluster, index, VoteParent::Ancestor, 3_000);
         cluster.restart_node(index, None);
         cluster.run_steps(4);
+        for vote in &block.body().late_votes[..published_count] {
+            cluster.inject_message(index, ConsensusMessage::Vote(*vote));
+        }
         cluster.inject_message(index, ConsensusMessage::Block(block.clone()));
         cluster.run_seconds(1.0);
-        assert_eq!(cluster.nodes[index].engine.candidate() == Some(block.hash()), expected, "after {seconds} s");
+        let actual = cluster.nodes[index].engine.candidate() == Some(block.hash());
+        assert_eq!(actual, expected, "after {seconds} s, with published_count {published_count}");
     }
 }
 
