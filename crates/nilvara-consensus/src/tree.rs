@@ -63,7 +63,7 @@ pub struct TreeBlock {
     /// Whether an effect has written the block to the disk.
     pub(crate) is_persisted: bool,
     /// When the engine inserted the block.
-    pub(crate) arrival_time: Duration,
+    pub arrival_time: Duration,
     /// The time from the request of the payload to its validation.
     pub(crate) payload_duration: Duration,
     pub(crate) bound: BlockBound,

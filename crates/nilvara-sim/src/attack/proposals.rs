@@ -28,6 +28,8 @@ pub enum Trigger {
     Time(Duration),
     /// Once an honest block of the height has prepares from this share of the weight.
     RivalPrepares(f64),
+    /// This long after the arrival of an honest block of the height.
+    RivalAge(Duration),
     /// Once over two thirds of the peers vote on the parent, so that its certificate crosses no partition.
     SharedParent,
 }
@@ -42,6 +44,9 @@ impl Trigger {
                 3 * peer_tips.values().filter(|tip| **tip == block.parent()).count() > 2 * peer_tips.len()
             }
             Self::Time(time) => time <= participant.now.monotonic,
+            Self::RivalAge(age) => participant.tree().list_blocks(height..=height).any(|rival| {
+                !participant.is_own_block(&rival.block) && rival.arrival_time + age <= participant.now.monotonic
+            }),
             Self::RivalPrepares(share) => participant.tree().list_blocks(height..=height).any(|rival| {
                 !participant.is_own_block(&rival.block) && participant.compute_prepared_share(&rival.block) >= share
             }),
@@ -172,7 +177,8 @@ impl Proposals {
             // A rival that got a certificate without visible prepares must not keep a block hidden.
             let is_due = |trigger: Trigger, participant: &Participant| {
                 trigger.has_occurred(participant, block)
-                    || matches!(trigger, Trigger::RivalPrepares(_)) && block.height() <= tip_height
+                    || matches!(trigger, Trigger::RivalPrepares(_) | Trigger::RivalAge(_))
+                        && block.height() <= tip_height
             };
             if !*is_released && is_due(plan.release, participant) {
                 *is_released = true;

@@ -140,8 +140,8 @@ impl Strategy for Balance {
 
     fn plan_blocks(&mut self, participant: &mut Participant, ranks: &Ranks) -> Vec<BlockPlan> {
         let plan = ranks.keys.first().copied().map(plan_late_block);
-        // The honest block needs a payload check, so the rival may have to follow it by that time.
-        let release = Trigger::RivalPrepares(if participant.random.random() { 0.0 } else { f64::EPSILON });
+        // The honest block needs a payload check, and the rival must arrive just as the signers finish that.
+        let release = Trigger::RivalAge(Duration::from_millis(participant.random.random_range(50..200)));
         // Signers follow the honest block unless the rival has as many prepares (rule L4), so the attacker signs at once.
         Vec::from_iter(plan.map(|plan| BlockPlan { release, audience: Audience::Share(0.0..0.5), ..plan }))
     }

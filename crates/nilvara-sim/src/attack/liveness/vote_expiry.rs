@@ -153,7 +153,9 @@ impl Strategy for FutureTimestamps {
 
     fn run_step(&mut self, participant: &mut Participant) -> Option<Arc<Block>> {
         self.propose_block(participant);
-        find_unfilled_block(participant)
+        // A leader that lacks the majority of its quorum mines the rest while the honest rank is not due.
+        let quorum_block = self.leading_key.and_then(|_| participant.find_quorum_block());
+        quorum_block.map(|entry| entry.block.clone()).or_else(|| find_unfilled_block(participant))
     }
 }
 
