@@ -134,6 +134,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Cold blocks on real nodes](cold-blocks.md)
 - [Erasure coding against chunk requests, for cold blocks](erasure-coding.md)
 - [The delay of one message](message-delay.md)
+- [Gossip in a burst, with a region down](burst-gossip.md)
 - [Sharing full links: two priorities](link-sharing.md)
 - [Naming a block's transactions, and spreading cold blocks](payload-announcements.md)
 - [Limits on one peer](peer-limits.md)

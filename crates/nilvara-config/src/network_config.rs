@@ -16,7 +16,7 @@ pub struct NetworkConfig {
     /// How many outbound peers, up to half, are chosen for a short round trip in a network of about 50 nodes or more.
     pub nearby_peer_count: usize,
     pub max_inbound_peer_count: usize,
-    /// The time between two writes of votes and attestations to one peer. Shorter is faster and costs more packets.
+    /// The time between two writes of votes and commits to one peer, and twice that of prepares. Shorter is faster and costs more packets.
     #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "nilvara_types::deserialize_duration")]
     pub vote_flush_interval: Duration,
     /// The time between two writes of transactions to one peer.
