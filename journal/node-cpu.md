@@ -92,3 +92,26 @@ The last row saves 5%, and broke two tests on full links, so it was not kept. Th
 `9d47542` took 0.113 beside a build of `dbbc2fc` with 0.333, and its network thread 0.052.
 
 The network thread's cost follows its writes, 700 per second against 355, and votes need the same cycle. Its profile is flat: the kernel has a quarter, QUIC 18% and the allocator 11%.
+
+## Indexes, the archive and mining
+
+Two real nodes on three cores of a busy Zen 5 VM, old and new side by side, without link-time optimization. The figures are µs per payment, from `perf`. No stored byte changed.
+
+| Change | Load | Threads | Before | After |
+|---|---|---|---|---|
+| The payment index hashes an item in one call, skips the Unicode path for a plain reference, and starts threads only after 25 ms | 100,000/s in batches of 100 | `payment-index`, `payment-keys` | 0.80, 0.69, 0.85 | 0.54, 0.45, 0.55 |
+| A tournament tree without branches replaces the merges' heaps | The same | `payment-flush`, `payment-merge` | 0.25, 0.28, 0.27 | 0.19, 0.22, 0.20 |
+| | | `index-flush` | 0.12, 0.12, 0.14 | 0.13, 0.13, 0.13 |
+| The miner hashes sixteen attempts at once | The same, at 262,144 attempts/s | `consensus` | 0.82, 0.82 | 0.53, 0.52 |
+| The archive looks up a frame's keys together, and trims its buffers | 30,000/s, single | `archive` | 3.48, 3.25, 3.63 | 2.77, 2.43, 3.28 |
+
+The log's index gained nothing measurable, and shares the tree only to have one merge. Hashing and sorting two keys would take about 0.15 µs (estimated); the rest is cache misses on the references and fresh pages.
+The last pair's builds also differed in the ledger and the network. A shorter `encode_record_key` in the state's writer was not measured by itself.
+
+**Runs of under five minutes omit the archive,** because it packs a height only after `certificate_heights`. A long-running node pays about 3 µs more per single payment, a seventh of its time. A quarter of that is fresh pages,
+and a fifth decodes and hashes the transactions again. Copying their stored bytes would not do, because the codec finds the columns from the serializer's writes.
+
+An idle node of two fell from 0.137 to 0.109 core (one pair). A devnet divides a fixed hash rate, so on 800 nodes mining never counted. Of the rest, the network has 0.044, consensus 0.040 with a third of it mining, and the commits 0.013.
+All polling threads together take under 0.01, so their timers stay.
+
+Fat LTO with one codegen unit now saves only 1 to 3%: 20.5, 20.1 and 21.1 µs against 21.2, 20.6 and 21.3 at 30,000/s. Its build took 789 s against 434 on the busy machine. CI builds neither, but the quick start does, so it stays the profile `production`.

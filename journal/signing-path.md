@@ -15,7 +15,7 @@ run:
 | From its arrival to a block's validation | 3.7 ms | 20 ms |
 | From there to the signature leaving, with the fsync | 5.4 ms | 16 ms |
 
-Writing a block before it is validated could save part of the last row, which is under 1% of submit-to-final, and was not built.
+Writing a block before it is validated could save part of the last row, which is under 1% of submit-to-final, and was [built later](staged-payloads.md) for bursts.
 
 ## Batching delays
 

@@ -17,7 +17,7 @@ use crate::logging::LogArguments;
 
 const RESTART_FREE_BYTES: u64 = 32 << 20;
 const PRUNING_RESTART_SECONDS: u64 = 5;
-/// The allocator keeps freed memory for four times this long, so a burst reuses that of the last one instead of faulting it in.
+/// The allocator returns its free memory at four times this interval, so most blocks reuse memory instead of faulting it in.
 const PURGE_DELAY_MS: std::ffi::c_long = 20_000;
 
 #[derive(clap::Args)]
