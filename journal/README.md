@@ -141,6 +141,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Fewer bytes: flooding against reconciliation for signatures](signature-gossip.md)
 - [Spreading transactions: trees, announce-and-pull or flooding](transaction-gossip.md)
 - [The transport: TCP or QUIC, and which congestion control](transport.md)
+- [Packet loss, pacing and false queues](packet-loss.md)
 - [Spreading votes: flooding, trees or announce-and-pull](vote-gossip.md)
 
 ## Speed

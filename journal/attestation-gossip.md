@@ -41,3 +41,17 @@ batch, which would add latency at every hop. Two certificates a second cost 2.3%
 
 Not tried: signing only every second height would halve this cost and the traffic, and add up to one block interval
 of latency.
+
+## The consensus thread with 800 signers
+
+`perf` on `nilvara simulate --nodes 800 --duration 9s --seed 3`, whose signatures cost nothing. Echoes took a third of the time: each hashed 13 kB of prepares, each incomplete one scanned all prepares at every poll,
+and each poll sorted them. Now a bitmap tells whether an echo is complete, the echoes of a poll that name the same signers share one digest, and the two lists of prepares are merged.
+
+| One run each, with equal transcripts | Before | After |
+|---|---|---|
+| CPU time per node and simulated second | 21.6 ms | 16.6 ms |
+| Of that, verifying echoes | 5.3 ms | 1.3 ms |
+
+Heartbeats now share the batch of the prepares and commits. The four of a poll were too few for the vector verifier, so this should save about 4 ms per second (computed, not measured).
+
+Not built: cached keys, and dropping late prepares. All signatures take about 20 ms per second (computed), commits already stop at the quorum, and each late prepare is its signer's anchor.

@@ -87,3 +87,27 @@ interval instead of 25 ms. Simulated on 800 nodes, a transaction reaches 99% aft
 **Result.** 256 nodes on the sixteen VMs, for 88 s at 4,000/s with one burst: 0.116 of a core on average and 0.135 at the
 busiest node, at 1.005 copies. All 77 blocks reached 99% of the nodes within 0.38 s, and 162 sampled votes within 0.29 s.
 This build also had the faster verifier and ledger.
+
+## A burst of 30,000 payments per second
+
+**Problem.** On 128 nodes on VMs, the network thread took 0.35 of a core at that rate. A quarter was the item cache, nearly all in cache misses: its hash map took two per look-up and two per eviction,
+and only the first 128 items of a batch were prefetched.
+
+`thread_cost` with 8 nodes and 30,000/s, all versions side by side on a busy 32-core VM, three times. Each row includes the earlier ones.
+
+| Version | Cores | Wake-ups/s |
+|---|---|---|
+| Waits on the socket above 8 MB/s, as before | 0.155, 0.134, 0.155 | 297, 311, 258 |
+| Sleeps for as long as the socket's buffer allows | 0.151, 0.132, 0.149 | 235, 243, 212 |
+| An index with one cache line per look-up, and prefetches at every step | 0.141, 0.123, 0.136 | 234, 238, 213 |
+| Growth without copying | 0.144, 0.121, 0.140 | 232, 240, 210 |
+
+- I expected more from the sleep. Loopback delivers a write at once, so a real link should wake the thread more often, which I did not measure. The first 2 MB of a transfer on loopback take 15 to 30 ms longer.
+- The last row saves no CPU time. It removes a pause: doubling the queue and rebuilding the index took 130 ms in 10 s of a profile, about half of it at once, in the first burst of every node.
+- QUIC now acknowledges every 32nd packet at once instead of every 8th. Four nodes at 20,000/s made 269 to 273 writes per second instead of 324 to 328, for 1 to 5% less CPU time.
+- Runs in turn on this machine varied by 50%, and showed none of these differences.
+
+On the VMs, the median node's thread took 0.23 of a core in the burst instead of 0.32. That build had all but the last row, [parity](packet-loss.md), and also huge pages and faster Merkle hashes.
+
+**What remains.** The profile is flat again: fresh pages 5 to 11%, LZ4 and SHA-256 3 to 5% each, allocation 5%. A write costs about 30 µs at both ends together, and 12 peers at a cycle of 20 ms need 600 per second.
+A shorter retention would not save the fresh pages, because a burst adds the same memory to any retention longer than itself. The busiest origin compresses its transactions once per peer, which I did not change.

@@ -1,4 +1,4 @@
-//! A queue that grows without moving its values. Doubling a `VecDeque` of cached transactions paused the thread for 35 ms.
+//! A queue that grows without moving its values. Doubling a `VecDeque` of cached transactions would pause the thread in a burst.
 
 use std::{
     collections::VecDeque,
