@@ -50,7 +50,7 @@ impl NoticeSchedule {
         // While heights wait for their votes, an earlier certificate would not shorten them.
         let saved_time = self.payload_time.saturating_sub(self.predict_value(|round| round.vote_wait));
         // The leader builds the payload first, and the quorum includes nodes that are slower than this one.
-        let lead_time = (saved_time + saved_time.min(timing.delay_bound / 10)).min(timing.delay_bound / 2);
+        let lead_time = (saved_time + (saved_time / 2).min(timing.delay_bound / 10)).min(timing.delay_bound / 2);
         let (_, start_time) = self.latest_round.filter(|_| lead_time >= timing.min_notice_lead)?;
         Some(start_time + self.predict_value(|round| round.duration).saturating_sub(lead_time))
     }
@@ -67,12 +67,12 @@ mod tests {
         let (timing, from_ms) = (Timing::new(&Profile::Fast.to_parameters()), Duration::from_millis);
         // The payload's time, a round's duration, its wait for votes, and the expected time within the next such round.
         for (payload_ms, round_ms, vote_wait_ms, expected_ms) in [
-            (100, 300, 0, Some(100)),
+            (100, 300, 0, Some(150)),
             (200, 300, 0, Some(0)),
-            (150, 300, 50, Some(100)),
+            (150, 300, 50, Some(150)),
             (150, 300, 120, None),
             (40, 300, 0, None),
-            (300, 3_600, 0, Some(3_100)),
+            (500, 3_600, 0, Some(2_900)),
             (1_500, 3_600, 0, Some(2_600)),
         ] {
             let (mut schedule, mut now) = (NoticeSchedule::default(), Duration::ZERO);
