@@ -26,7 +26,7 @@ use crate::{
     operations::Failure,
     prefetch::{BATCH_OPERATION_COUNT, append_other_keys, list_addresses, split_batches},
     pricing::{
-        FREE_REWARD_ACCOUNT_COUNT, PriceSchedule, RowKind, compute_byte_reserve, compute_max_growth_units,
+        PriceSchedule, RowKind, can_reward_create_account, compute_byte_reserve, compute_max_growth_units,
         compute_max_operation_count, compute_max_payment_count, compute_minimum_fee,
     },
     records::{StateReader, create_policy_height_key},
@@ -228,9 +228,7 @@ impl<'a> Executor<'a> {
             let counts = writer.get_priced_counts();
             let can_create_account = match capacity {
                 Some(capacity) => !has_current_rules || !capacity.is_nearly_full(RowKind::Account, counts),
-                None => {
-                    counts[RowKind::Account] < FREE_REWARD_ACCOUNT_COUNT || writer.growth.counts[RowKind::Account] == 0
-                }
+                None => can_reward_create_account(counts[RowKind::Account], &writer.growth),
             };
             if can_create_account || writer.has_account(miner) {
                 writer.mint_reward(miner, genesis.vote_reward);
@@ -395,7 +393,6 @@ impl<'a> Executor<'a> {
     pub fn can_append_rewards(&self, miners: &[PublicKey]) -> bool {
         self.version >= BATCH_RULES_VERSION
             && self.parent_globals.has_supply_for(self.genesis.vote_reward, miners.len())
-            && miners.iter().all(|miner| self.writer.has_cell(miner, Field::NATIVE_BALANCE))
     }
 
     /// Encodes the changes, which takes a third of a block's time, and applies them to the tip.

@@ -29,6 +29,7 @@ use crate::{
     block_tree::{BlockTree, TentativeBlock},
     execution::{ExecutionResults, Executor, count_payload_bytes},
     instructions::InstructionFeed,
+    loaded_accounts::AddressFilter,
     mempool::{Access, EntryIndex, Mempool, get_slot},
     prefetch::{prefetch_senders, split_batches},
     recent_payloads::RecentPayloads,
@@ -56,6 +57,8 @@ pub struct BuiltPayload {
     use_unit_count: u64,
     payload: ExecutedPayload,
     summary: Option<StateSummary>,
+    /// Includes the accounts that the execution has loaded. A reward to another account commutes with the transactions.
+    addresses: AddressFilter,
     /// Set before the ledger's next call.
     delta: Arc<OnceLock<Arc<Delta>>>,
 }
@@ -377,6 +380,7 @@ impl Ledger {
             use_unit_count,
             payload: ExecutedPayload { transactions: Arc::new(transactions), rejections: Arc::new(rejections) },
             summary: None,
+            addresses: executor.build_address_filter(),
             delta: delta.clone(),
         };
         let update_tip = || self.tree.unbound_delta = Some(delta.get_or_init(|| executor.into_delta().into()).clone());

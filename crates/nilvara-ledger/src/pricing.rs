@@ -47,6 +47,11 @@ pub fn compute_byte_reserve(operation_fee: Amount, transaction: &Transaction) ->
     operation_fee.saturating_mul(fee_count as u64).saturating_sub(transaction.compute_charge(operation_fee))
 }
 
+/// `account_count` includes `growth`, which is that of the block's earlier rewards. Neither includes the block's transactions.
+pub fn can_reward_create_account(account_count: u64, growth: &Growth) -> bool {
+    account_count < FREE_REWARD_ACCOUNT_COUNT || growth.counts[RowKind::Account] == 0
+}
+
 pub fn compute_minimum_fee(unit_price: Amount, transaction: &Transaction) -> u128 {
     u128::from(unit_price) * u128::from(transaction.count_fee_units())
 }

@@ -18,9 +18,11 @@ use crate::{
     globals::Globals,
     instructions::InstructionChanges,
     legacy::{LegacyDelta, LegacyRows},
+    loaded_accounts::AddressFilter,
     loaded_accounts::LoadedAccounts,
     opening_state::build_opening_rows,
     payment_window::{PaymentWindow, Segment},
+    pricing::{RowKind, can_reward_create_account},
     recent_outcomes::RecentOutcomes,
     records::{
         StateReader, create_account_key, create_cell_key, create_globals_key, decode_account, decode_cell, decode_value,
@@ -126,9 +128,16 @@ impl State {
     }
 
     /// Adds one `reward` per miner to the tip and to its `delta`. Returns `false`, and changes nothing, unless the parent's
-    /// state has each miner's native balance, and a supply to which all rewards can be added.
-    /// `demand` replaces that of `delta`.
-    pub fn append_rewards(&mut self, delta: &mut Delta, miners: &[PublicKey], reward: Amount, demand: Demand) -> bool {
+    /// state has a supply to which all rewards can be added, and the native balance of each miner among `loaded_addresses`,
+    /// which are those of `delta`. `demand` replaces that of `delta`.
+    pub fn append_rewards(
+        &mut self,
+        delta: &mut Delta,
+        loaded_addresses: &AddressFilter,
+        miners: &[PublicKey],
+        reward: Amount,
+        demand: Demand,
+    ) -> bool {
         if delta.legacy.is_some()
             || !delta.parent_globals.has_supply_for(reward, miners.len())
             || miners.iter().any(|miner| delta.first_native_credits.contains(miner))
@@ -136,10 +145,18 @@ impl State {
             return false;
         }
         let mut writer = DeltaWriter::new(Some(self.records.cache().clone()), &mut self.tip, false);
-        if !miners.iter().all(|miner| writer.has_cell(miner, Field::NATIVE_BALANCE)) {
+        if miners
+            .iter()
+            .any(|miner| loaded_addresses.may_contain(miner) && !writer.has_cell(miner, Field::NATIVE_BALANCE))
+        {
             return false;
         }
-        miners.iter().for_each(|miner| writer.mint_reward(miner, reward));
+        for miner in miners {
+            let account_count = delta.parent_globals.counts[RowKind::Account] + writer.growth.counts[RowKind::Account];
+            if can_reward_create_account(account_count, &writer.growth) || writer.has_account(miner) {
+                writer.mint_reward(miner, reward);
+            }
+        }
         writer.globals.demand = demand;
         let rewards = writer.into_delta();
         delta.changes.extend(rewards.changes);

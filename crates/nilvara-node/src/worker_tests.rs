@@ -701,7 +701,11 @@ fn an_announced_payload_is_proposed_although_it_must_be_executed_again() {
     worker.handle_task(LedgerTask::BuildEarlyPayload { parent, height, content, is_announced: true }).unwrap();
     node.wait_for_input(|input| matches!(input, Input::EarlyPayloadBuilt { .. }));
     worker.early_payload.as_mut().unwrap().expiry_time = Duration::MAX;
-    // The mempool is empty, and a reward that creates an account cannot be added afterwards.
+    // A rival payload undoes the early one. The mempool is empty.
+    worker.handle_task(LedgerTask::CheckPayload(block.clone())).unwrap();
+    worker
+        .handle_task(LedgerTask::PayloadVerified { block: block.hash(), payload: payload.clone(), is_valid: true })
+        .unwrap();
     let request = PayloadRequest {
         request_id: 0,
         parent,

@@ -8,13 +8,11 @@ use std::{sync::Arc, time::Duration};
 use nilvara_types::{Block, Payload, PayloadCommitment, PublicKey, split_payload};
 
 use super::{BuiltPayload, Ledger};
-use crate::{BlockContext, ExecutedPayload, PayloadError, execution::Executor, loaded_accounts::AddressFilter};
+use crate::{BlockContext, ExecutedPayload, PayloadError, execution::Executor};
 
 /// The result of [`Ledger::execute_early`]. It may be dropped.
 pub struct EarlyExecution {
     built: BuiltPayload,
-    /// Includes the accounts that the transactions name. A reward to another account commutes with them.
-    addresses: AddressFilter,
 }
 
 impl EarlyExecution {
@@ -22,7 +20,7 @@ impl EarlyExecution {
     fn matches_block(&self, block: &Block, miners: &[PublicKey]) -> bool {
         self.built.fits_context(BlockContext::from_block(block))
             && self.built.commitment == PayloadCommitment { state_root: None, ..block.header().payload }
-            && !miners.iter().any(|miner| self.addresses.may_contain(miner))
+            && !miners.iter().any(|miner| self.built.addresses.may_contain(miner))
     }
 }
 
@@ -68,9 +66,9 @@ impl Ledger {
                 use_unit_count: results.use_unit_count,
                 payload: ExecutedPayload { transactions, rejections: Arc::new(results.rejections) },
                 summary: None,
+                addresses: executor.build_address_filter(),
                 delta: Arc::default(),
             },
-            addresses: executor.build_address_filter(),
         });
         let execution = execution.inspect(|execution| inspect_result(execution, &executor));
         let delta = executor.into_delta();

@@ -1,7 +1,7 @@
 //! Adds the vote rewards to a payload that was built before its votes were known. See `journal/throughput.md`.
 //!
-//! A block pays its rewards first. Paying them last gives the same state if they create no row and change no result. A
-//! higher balance never changes the effect of a transaction that settles, so only a rejection can depend on a reward.
+//! A block pays its rewards first. Paying them last gives the same state if they change no result, and create only rows that no
+//! transaction has read. Prices and limits follow the parent's counts. A higher balance never changes the effect of a transaction that settles, so only a rejection can depend on a reward.
 
 use std::sync::{Arc, OnceLock};
 
@@ -31,7 +31,8 @@ impl Ledger {
         let delta = delta.expect("only the tree shares the delta of a built payload");
         let demand =
             delta.parent_globals.compute_next_demand(&self.genesis, built.use_unit_count, context.timestamp_ms);
-        let is_rewarded = self.state.append_rewards(delta, rewarded_miners, self.genesis.vote_reward, demand);
+        let is_rewarded =
+            self.state.append_rewards(delta, &built.addresses, rewarded_miners, self.genesis.vote_reward, demand);
         self.tree.unbound_delta = Some(built.get_delta().clone());
         is_rewarded
             .then(|| self.add_summary(BuiltPayload { rewarded_miners: rewarded_miners.to_vec(), context, ..built }))

@@ -175,6 +175,30 @@ fn in_a_large_ledger_the_rewards_of_a_block_create_one_account() {
 }
 
 #[test]
+fn rewards_that_are_added_afterwards_create_the_same_accounts_in_a_large_ledger() {
+    const FREE_COUNT: u32 = 1_125_000;
+    let balances = (0..FREE_COUNT - 3).map(|account| (account, NATIVE_ASSET, if account == 0 { 1 << 40 } else { 1 }));
+    let setup = Setup::new(&Vec::from_iter(balances));
+    let (mut leader, mut validator) = (setup.create_chain(), setup.create_chain());
+    let miners = Vec::from_iter((FREE_COUNT..FREE_COUNT + 8).chain([1, FREE_COUNT]).map(derive_key));
+    for sequence in 0..SNAPSHOT_INTERVAL {
+        // The transaction creates an account too, which must not count for the rewards.
+        let transfer = create_transfer(FREE_COUNT + 100 + sequence as u32, NATIVE_ASSET, 1);
+        let (transactions, context) =
+            ([create_transaction(0, 0, sequence, &[transfer])], create_context(&leader.final_block));
+        let early = leader.ledger.build_payload(context, &[], Selection::Given(&transactions)).unwrap();
+        let built = leader.ledger.add_rewards(early, context, &miners).unwrap();
+        let block = create_child(&leader.final_block, &miners, built.commitment());
+        let executed = leader.ledger.bind_payload(built, &block, START).unwrap();
+        assert_eq!((executed.transactions.len(), executed.rejections.0.len()), (1, 0));
+        assert_eq!(validator.ledger.check_payload(&block, executed.transactions.clone(), START), Ok(executed));
+        assert_eq!(leader.finalize_block(&block), validator.finalize_block(&block));
+        (FREE_COUNT..FREE_COUNT + 8)
+            .for_each(|miner| assert_eq!(leader.get_account(miner), validator.get_account(miner)));
+    }
+}
+
+#[test]
 fn a_block_of_version_4_has_at_most_131_072_operations() {
     let operations = vec![create_transfer(0, NATIVE_ASSET, 1); MAX_OPERATIONS];
     let transactions = Vec::from_iter((0..513).map(|sequence| create_transaction(0, 0, sequence, &operations)));
