@@ -154,6 +154,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [The network thread's CPU time](network-cpu.md)
 - [A node's CPU time at 4,000 transfers/s](node-cpu.md)
 - [The ledger's CPU time per payment](ledger-cpu.md)
+- [Flat records, and hashes in vector lanes](flat-records.md)
 - [Reads of records that no cache holds](cold-reads.md)
 - [Overload and the block size](overload.md)
 - [Signature verification](signature-verification.md)

@@ -135,7 +135,7 @@ In the first 6-core run of `b89b1c64`, the load generator lagged by 16 s. These 
 
 ## What stands in the way
 
-The aims of 4 µs on the thread, 120,000/s on two cores and 250,000/s on six are missed.
+[A later entry](flat-records.md) continues from here. The aims of 4 µs on the thread, 120,000/s on two cores and 250,000/s on six are missed.
 
 - Two cores allow 16.7 µs per payment. Without IFMA, signatures take 9 in full batches, which leaves 7.7 for work that takes 16.
 - Six cores allow 24 µs, against 30. Before that, the ledger's thread limits them to 150,000/s at 6.7 µs, and the network thread to 260,000/s at 3.8 (computed).

@@ -1,5 +1,5 @@
 //! Hashes many short messages at once. One such hash is a chain of dependent rounds, which leaves most of a core idle, and neither
-//! library hashes independent messages together. Without AVX-512, the libraries do all the work. See `journal/ledger-cpu.md`.
+//! library hashes independent messages together. Without AVX-512, the libraries do all the work. See `journal/flat-records.md`.
 
 #[cfg(target_arch = "x86_64")]
 mod blake3_lanes;
