@@ -182,15 +182,6 @@ impl Statement<CamtStatement> {
         Ok(())
     }
 
-    /// Leaves the vote rewards of an unfinished last day to the statements that have all of it. The closing balance then lacks
-    /// them. Follows [`Self::read_period`].
-    pub fn defer_unfinished_rewards(&mut self) {
-        if let Some(day) = self.writer.rewards.pop_if(|day| !day.ends_day) {
-            self.summary.vote_rewards -= day.amount;
-            self.summary.closing_balances.entry(Asset::NATIVE).and_modify(|balance| *balance -= day.amount);
-        }
-    }
-
     /// Returns the names of the assets that the document omits, because they have no currency code.
     pub fn list_omitted_assets(&self) -> Vec<String> {
         let StatementSummary { genesis, closing_balances, .. } = &self.summary;
@@ -215,7 +206,7 @@ impl EntryWriter for CamtStatement {
         let (opening_date, closing_date) = self.period.context("the statement's period is not read")?;
         let range = format!("{}-{}", heights.start(), heights.end());
         let mut later_amount = summary.vote_rewards;
-        for DailyRewards { date, heights, amount, .. } in std::mem::take(&mut self.rewards) {
+        for DailyRewards { date, heights, amount } in std::mem::take(&mut self.rewards) {
             later_amount -= amount;
             let balance = closing_balances[&Asset::NATIVE] - later_amount;
             let (id, date) = (format!("{}-{}-R", heights.start(), heights.end()), date.min(closing_date));

@@ -18,8 +18,6 @@ pub(crate) struct DailyRewards {
     pub date: Date,
     pub heights: RangeInclusive<u64>,
     pub amount: i128,
-    /// Whether the day has no later height.
-    pub ends_day: bool,
 }
 
 struct NullWriter;
@@ -56,7 +54,7 @@ pub(crate) async fn read_daily_rewards(
         };
         ensure!(amount <= remainder, "the vote rewards of {date} exceed those of the statement");
         (first_height, remainder) = (first_height.max(heights.end() + 1), remainder - amount);
-        days.extend((amount > 0).then_some(DailyRewards { date, heights, amount, ends_day }));
+        days.extend((amount > 0).then_some(DailyRewards { date, heights, amount }));
         date = date.tomorrow()?;
     }
     Ok(days)

@@ -240,14 +240,11 @@ async fn row_that_has_expired_in_the_queue_is_reported_as_rejected() {
 }
 
 /// Returns the miner's entries by `AcctSvcrRef`, and the change of its booked balance, both in thousandths.
-async fn read_rewards(node: &TestNode, heights: RangeInclusive<u64>, is_by_date: bool) -> (BTreeMap<String, u64>, u64) {
+async fn read_rewards(node: &TestNode, heights: RangeInclusive<u64>) -> (BTreeMap<String, u64>, u64) {
     let (client, writer) =
         (create_client(&[node]), CamtStatement::new(CamtVersion::V02, TimeZone::UTC, IsoNames::default()));
     let mut statement = Statement::read(&client, node.genesis().founders[0].key, heights, writer).await.unwrap();
     statement.read_period(&client, None, None).await.unwrap();
-    if is_by_date {
-        statement.defer_unfinished_rewards();
-    }
     let mut bytes = Vec::new();
     statement.write_document(&mut bytes).unwrap();
     let text = str::from_utf8(&bytes).unwrap();
@@ -261,7 +258,7 @@ async fn read_rewards(node: &TestNode, heights: RangeInclusive<u64>, is_by_date:
 }
 
 #[tokio::test]
-async fn overlapping_statements_by_date_book_vote_rewards_once() {
+async fn overlapping_statements_of_whole_days_book_vote_rewards_once() {
     let node = start_node();
     // The days end at the heights 3 and 5, and one between them has no block.
     for (height, day_count) in [(3, 2), (5, 1), (7, 0)] {
@@ -269,13 +266,13 @@ async fn overlapping_statements_by_date_book_vote_rewards_once() {
         node.advance_ledger_time(Duration::from_secs(day_count * 86_400));
     }
     let mut entries = BTreeMap::new();
-    for (heights, expected_change) in [(1..=2, 0), (1..=3, 3), (4..=4, 0), (4..=5, 2), (1..=7, 5)] {
-        let (own_entries, change) = read_rewards(&node, heights, true).await;
+    for (heights, expected_change) in [(1..=3, 3), (4..=5, 2), (1..=5, 5)] {
+        let (own_entries, change) = read_rewards(&node, heights).await;
         assert_eq!((own_entries.values().sum(), change), (expected_change, expected_change));
         entries.extend(own_entries);
     }
     assert_eq!(entries, BTreeMap::from([("1-3-R".into(), 3), ("4-5-R".into(), 2)]));
-    let (entries, change) = read_rewards(&node, 2..=7, false).await;
+    let (entries, change) = read_rewards(&node, 2..=7).await;
     assert_eq!((Vec::from_iter(entries.into_keys()).join(" "), change), ("2-3-R 4-5-R 6-7-R".into(), 6));
 }
 
@@ -285,7 +282,7 @@ async fn overlapping_statements_book_vote_rewards_once() {
     let node = start_node();
     node.finalize_mempool();
     let ((mut entries, _), (later_entries, total)) =
-        (read_rewards(&node, 1..=1, false).await, read_rewards(&node, 1..=2, false).await);
+        (read_rewards(&node, 1..=1).await, read_rewards(&node, 1..=2).await);
     entries.extend(later_entries);
     assert!(entries.values().sum::<u64>() == total, "known issue: {entries:?} for rewards of {total}");
 }

@@ -122,10 +122,6 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let mut statement = Statement::read(&client, address, heights, writer).await?;
     statement.summary.is_closed &= is_period_over;
     statement.read_period(&client, arguments.from_date, arguments.to_date).await?;
-    // A later statement of these dates has the same rewards. One that continues at the next height does not.
-    if arguments.to_height.is_none() && arguments.from_date.or(arguments.to_date).is_some() {
-        statement.defer_unfinished_rewards();
-    }
     for asset in statement.list_omitted_assets() {
         eprintln!("warning: the statement omits {asset}; to include it, pass --currency CODE={asset}");
     }
