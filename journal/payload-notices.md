@@ -18,7 +18,7 @@ The next leader builds as soon as that saves time, at the earliest when it has e
 | Budget | One notice per parent, only from a leader of rank 0. A node fetches and relays it only once the parent is its candidate or its tip | It cannot compete with the parent's own download. A leader can cause one further download, which another block of its key ends |
 | The early result | It counts only if no transaction names a rewarded miner, none is a resolution, no deadline lies between the estimated and the real ledger time, and the commitment matches. Otherwise the block is executed again | A verdict must not depend on the notice. The leader's own condition, that no miner is a rejected payer, rests on a longer argument |
 | A header during the early execution | The verdict follows the last transaction, before the update of the tip | On 128 nodes, the header reached the slowest tenth during that execution, and their verdict came an estimated 50 to 100 ms later than without a notice. The gain is not measured |
-| Timing | The lead is the longest recent time from a payload's request to its execution, less the wait for votes, and as much again up to `Δ/10`. Under `Δ/20` there is no notice | An early notice leaves out transactions, and a late one delays the prepares |
+| Timing | The lead is the longest recent time from a payload's request to its execution, less the wait for votes, and half as much again, up to `Δ/10`. Under `Δ/20` there is no notice | An early notice leaves out transactions, and a late one delays the prepares |
 | Prediction | The round ends after the median of the last three rounds of its parity | A first version took the last five gaps from the candidate to the next round. Half of them followed the leader's own blocks, so many notices came 15 to 60 ms before the header |
 | Rule L7 | Omissions count from the notice, by at most `Δ`. The check runs when a block becomes the candidate | At the tip, it delayed the next build, and would undo the early execution |
 
@@ -34,7 +34,15 @@ The next leader builds as soon as that saves time, at the earliest when it has e
 
 The slowest payments of these runs lost 0.8 to 2.2 s before they reached the leader, so the p99s do not separate the rows. In the last, clients took 0.3 s longer to reach a node.
 
-**The simulator,** with the delays of 800 nodes, a slower decay of the lead (an eighth per height instead of a quarter), and without contention for CPU time. p50 / p99 in seconds:
+**A second pair showed no gain,** on other VMs, after execution and spread had become faster. Each run had three bursts, in each of which a region was cut off. The p99s were 4.00, 3.79 and 3.57 s without notices, and 4.19, 3.82 and 3.60 s with them.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| In a ledger of over 1,125,000 accounts, a block's rewards create only one account. A reward that created one could not be added afterwards, so every early payload was executed twice, also before there were notices | Completing a payload took 12 to 146 ms up to height 125, and about 1 ms from height 129 on. With 800 miners that would last a whole run | A reward may create an account that no transaction has loaded |
+| The margin was as long as the saving | In the later bursts, notices came 250 ms ahead and cut the time from the proposal to the certificate from about 490 to 375 ms. Heights then waited for votes, at 0.45 s | Half the margin |
+| The slowest payments waited for a dead leader's substitute | That height took 0.8 to 1.1 s in both runs | None here |
+
+**The simulator,** with the delays of 800 nodes, that longer margin, a slower decay of the lead (an eighth per height instead of a quarter), and without contention for CPU time. p50 / p99 in seconds:
 
     nilvara simulate --nodes 17 --relays 783 --delays ordinary --tick 10ms --duration 60s --blocks 100000 --seed 10 --seeds 2 --rate 0 --fault '10s load 30000' --fault '5s crash 0,4,8,12'
 
