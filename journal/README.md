@@ -97,6 +97,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Unpayable fees and mempool policy](fees-and-mempool.md)
 - [The base fee](base-fee.md)
 - [Fair sharing among paying accounts](fair-sharing.md)
+- [Admission beside the ledger's thread](concurrent-admission.md)
 - [Hash-chaining a lane](hash-chained-lanes.md)
 - [HTTP API: streams without queues, and the cost of a status query](http-api.md)
 - [Final and tentative state](ledger-state.md)

@@ -109,3 +109,41 @@ interleaving two bucket additions, and lazily reduced scalars.
 The differential test had at most 25 signatures per batch, and so reached only one of the three window layouts. One batch
 in 100 now has up to 1,100. A million batches again had no disagreement. The unit tests fail under each of four injected
 bugs: a bucket left out, half of the lanes left out, cofactor 4, and no curve check on the second interleaved vector.
+
+## Sorted digits, and AVX2 by floating point
+
+The verifier was again a node's largest thread. Under half of a bucket addition was arithmetic: each one transposed eight
+buckets in and out, through closures that the compiler did not inline, and carried after every sum.
+
+- **Sorted digits.** A lane sorts its digits by counting, and adds the points in descending order to one sum, which stays in
+  registers. The sum after each magnitude is saved, and their total is the window's. That needs one full addition per bucket
+  instead of two, so windows of 8 bits pay from 280 terms instead of 640. Each half of the coefficients has its own layout.
+- **One carry per sum of products,** by a type for products that are not carried yet: 7 per addition instead of 14.
+- **Floating point.** Two fused multiply-adds give both halves of a product of 51-bit limbs exactly, in any rounding mode. Four
+  lanes take about 165 instructions instead of 270 (counted), and both backends now share the field code. It needs FMA, which is detected.
+
+`cargo run --release -p nilvara-batch-verify --example backend_benchmark` has the senders of `load`, and cached keys. µs per signature in three alternating runs
+on one core of a Zen 5 VM at a load average near 60, each the best of 15. That processor also ran the AVX2 code.
+
+| Version (each includes the previous) | IFMA, batch of 200 | IFMA, 600 | AVX2, 200 | AVX2, 600 |
+|---|---|---|---|---|
+| `4e2b396a` | 3.2, 2.8, 2.8 | 2.8, 2.1, 2.3 | 12.3, 9.9, 13.1 | 10.0, 7.8, 10.3 |
+| Sorted digits and fewer carries, not timed apart | 2.1, 1.7, 2.0 | 1.6, 1.4, 1.6 | 6.8, 7.2, 7.2 | 5.3, 5.7, 5.7 |
+| Floating point | 2.2, 2.1, 2.0 | 1.4, 1.7, 1.5 | 5.3, 5.5, 5.0 | 4.2, 4.5, 4.0 |
+| SHA-512 by explicit instructions; the keys' sums outside the hash table | 1.6, 1.9, 1.6 | 1.3, 1.5, 1.6 | 4.6, 5.6, 5.9 | 3.6, 3.8, 4.0 |
+
+The last row is near the noise. In profiles, SHA-512 fell from 0.6 to 0.2 of the square roots' time.
+A batch now has a fixed cost of about 35 µs with IFMA and 120 with AVX2, so the library gets batches under 3 and 12 signatures instead of 8 and 32.
+
+| Tried | Result |
+|---|---|
+| Saving a lane's sum by a blend | The compiler made it `vmaskmovpd`, which we expect to be slow on Zen 3. Single words cost the same here |
+| One limb of a product at a time, also with an optimization barrier after each addition | 10% slower: the compiler still spilled every product |
+| Inlined floating-point products | About 5% slower than one call per four lanes |
+| Not built: doublings with one coordinate per lane | 6% of a batch of 200 on AVX2 (counted) |
+| Not built: short weights by lattice reduction | They need 189 bits on both points to stay random, so no bit is saved |
+| Not built: caching 2^128 times each key | 15% fewer additions (counted), but unlike a root, that value cannot be checked |
+| Not built: gossiping each nonce's root | It would save the square root, a sixth to a quarter of the time, for 17% more bytes |
+
+The weights, the curve checks and the fallback to the library are unchanged. The unit tests fail under each of six injected bugs: a partial sum left out, a sign
+ignored, one lane's curve check skipped, each of two offsets too small, and a half of value 1 taken for 0.
