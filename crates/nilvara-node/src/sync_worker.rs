@@ -98,7 +98,12 @@ impl SyncWorker {
                      that history gains fresh work"
                 );
             }
-            let backfill_state = self.synchronizer.get_backfill_state();
+            let backfill_state = match self.synchronizer.get_backfill_state() {
+                BackfillState::Fetching | BackfillState::Failing if context.store.has_stalled_backfill() => {
+                    BackfillState::NoSource
+                }
+                state => state,
+            };
             let previous_state = std::mem::replace(&mut *context.backfill_state.write(), backfill_state);
             if backfill_state == BackfillState::Failing && previous_state != backfill_state {
                 tracing::warn!("no peer delivers the old blocks that it claims; /v1/ready no longer waits for them");

@@ -14,6 +14,7 @@ use rangemap::RangeSet;
 use crate::{
     Result, StoreReader,
     directory::remove_file,
+    error::PathContext,
     record::{read_optional_value_file, write_value_file},
 };
 
@@ -38,13 +39,13 @@ pub struct ExpectedHeights {
 }
 
 impl ExpectedHeights {
-    /// A store that `prunes` for good is expected to hold nothing. `is_new_machine` means that the key's directory and the log are
-    /// new, and the key is not.
-    pub fn open(key_state_directory: PathBuf, key: PublicKey, prunes: bool, is_new_machine: bool) -> Result<Self> {
+    /// A store that `prunes` for good is expected to hold nothing. `is_new_disk` means that the log has no block, and the key
+    /// is not new. Without a record, that key may come from another machine.
+    pub fn open(key_state_directory: PathBuf, key: PublicKey, prunes: bool, is_new_disk: bool) -> Result<Self> {
         let path = key_state_directory.join(EXPECTED_HEIGHTS_FILE);
         if prunes {
             remove_file(&path)?;
-        } else if is_new_machine {
+        } else if is_new_disk && !path.try_exists().with_path(&path)? {
             write_value_file(&path, &Vec::<Range<u64>>::new())?;
         }
         let ranges: Option<Vec<_>> = match read_optional_value_file(&path) {

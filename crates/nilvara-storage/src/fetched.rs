@@ -49,7 +49,12 @@ impl StoreReader {
         let damaged_height = damaged_height.filter(|height| gap_height < min_height || !self.is_repair_queued(*height));
         damaged_height.map(|height| self.compute_segment_heights(height)).or_else(|| {
             let gap_heights = self.find_missing_heights_below(gap_height + 1).filter(|_| gap_height >= min_height);
-            self.rotate_repair_queue(min_height, gap_heights.or_else(|| self.find_skipped_heights()))
+            let skipped_heights = gap_heights.is_none().then(|| self.find_skipped_heights()).flatten();
+            let heights = self.rotate_repair_queue(min_height, gap_heights.or(skipped_heights.clone()))?;
+            if skipped_heights.as_ref() == Some(&heights) {
+                self.record_skipped_attempt();
+            }
+            Some(heights)
         })
     }
 
@@ -160,6 +165,8 @@ pub struct FetchedWriter {
     segment: SegmentId,
     file: AtomicFile,
     blocks: Vec<(StoredBlock, BlockRisk)>,
+    /// Whether the blocks become extracts instead of a segment.
+    is_skipped: bool,
 }
 
 impl FetchedWriter {
@@ -168,7 +175,14 @@ impl FetchedWriter {
     pub fn new(reader: StoreReader, heights: RangeInclusive<u64>) -> Result<Self> {
         let segment = SegmentId { number: *heights.end(), first_height: *heights.start() };
         let file = AtomicFile::create(&segment.get_path(&reader.history.fetched_files.directory, LOG_EXTENSION))?;
-        Ok(Self { reader, segment, file, blocks: Vec::new() })
+        Ok(Self { is_skipped: reader.are_heights_skipped(&heights), reader, segment, file, blocks: Vec::new() })
+    }
+
+    fn record_failure<T>(&self, result: Result<T>) -> Result<T> {
+        if self.is_skipped && result.as_ref().is_err_and(|error| !matches!(error, StorageError::InvalidWrite(_))) {
+            self.reader.record_skipped_write_failure();
+        }
+        result
     }
 
     /// Appends the next verified blocks. Returns the writer, or `None` once the segment is durable, indexed and readable.
@@ -179,6 +193,11 @@ impl FetchedWriter {
 
     /// Writes the next blocks without making them readable. Returns whether the segment has all its blocks.
     pub fn stage_blocks(&mut self, batch: &CommittedBatch) -> Result<bool> {
+        let result = self.write_blocks(batch);
+        self.record_failure(result)
+    }
+
+    fn write_blocks(&mut self, batch: &CommittedBatch) -> Result<bool> {
         self.reader.check_backfill_space()?;
         let (segment, writer) = (self.segment, &mut self.file.writer);
         let mut heights = segment.first_height + self.blocks.len() as u64..=segment.number;
@@ -195,19 +214,24 @@ impl FetchedWriter {
             let location = Location { segment, extent: writer.append_record(RecordKind::Block, &content)? };
             self.blocks.push((StoredBlock { layout, location }, *risk));
         }
+        // The extracts are written beside the file, and are hardly longer.
+        if self.is_skipped {
+            self.reader.check_spare_space(writer.get_end_offset())?;
+        }
         Ok(heights.is_empty())
     }
 
     fn commit_segment(mut self, proof: FinalityProof) -> Result<()> {
         let (segment, writer) = (self.segment, &mut self.file.writer);
         let heights = segment.first_height..segment.number + 1;
-        if self.reader.list_skipped_heights().gaps(&heights).next().is_none() {
+        if self.reader.are_heights_skipped(&(segment.first_height..=segment.number)) {
             writer.flush_buffer()?;
             let file = RecordFile::open(&writer.file().path)?;
-            return self.reader.extract_skipped_blocks(heights, |height| {
+            let result = self.reader.extract_skipped_blocks(heights, |height| {
                 let (block, risk) = &self.blocks[(height - segment.first_height) as usize];
                 Ok((block.read_executed_block(&file)?, *risk))
             });
+            return self.record_failure(result);
         }
         let record = encode(&FinalizationRecord { blocks: Vec::new(), proof });
         let finalization = Location { segment, extent: writer.append_record(RecordKind::Finalization, &record)? };

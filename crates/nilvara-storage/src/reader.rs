@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use crate::{
     AccountSet, AccountTransactions, BlockSummary, ExecutedTransaction, FinalTransaction, Lookup, Result, Snapshot,
     StorageError, StoreOptions,
-    archive::Archive,
+    archive::{Archive, skipped_history::SkippedFetch},
     expected_heights::ExpectedHeights,
     history::History,
     index::{Index, names_any_account},
@@ -46,6 +46,7 @@ pub struct StoreReader {
     pub(crate) snapshot_set: Arc<SnapshotSet>,
     pub(crate) epoch_directory: Arc<Path>,
     pub(crate) damaged_epochs: Arc<Mutex<BTreeSet<u64>>>,
+    pub(crate) skipped_fetch: Arc<Mutex<SkippedFetch>>,
     pub(crate) repair_queue: Arc<Mutex<VecDeque<RepairRequest>>>,
     pub(crate) expected_heights: Arc<ExpectedHeights>,
     pub(crate) header_directory: Arc<Path>,

@@ -24,7 +24,7 @@ use crate::{
     },
     expected_heights::ExpectedHeights,
     first_start::{erase_legacy_mark, erase_marks, preserve_original, write_legacy_mark},
-    identity::{LastBlock, get_key_state_path},
+    identity::LastBlock,
     index::Index,
     index_maintenance::IndexWriter,
     log::{Log, ReportingState, initialize_log},
@@ -132,9 +132,6 @@ impl Store {
             }
             log => log,
         }?;
-        let is_key_state_new = key_state_directories
-            .first()
-            .is_some_and(|root| !get_key_state_path(root, key, log.state.network_id).exists());
         let signers = Signers::open(&directory.path, &log, genesis, *key, &options, key_state_directories)?;
         let stored_height = log.state.stored_height;
         let served_accounts = options.served_accounts.clone().unwrap_or_default();
@@ -171,11 +168,12 @@ impl Store {
             epoch_directory: directory.path.join(EPOCH_DIRECTORY).into(),
             damaged_epochs: Arc::default(),
             repair_queue: Arc::default(),
+            skipped_fetch: Arc::default(),
             expected_heights: ExpectedHeights::open(
                 signers.key_states[0].1.directory.clone(),
                 *key,
                 options.archive.is_none(),
-                is_key_state_new && stored_height == 0 && !signers.is_trusted,
+                !key_state_directories.is_empty() && stored_height == 0 && !signers.is_trusted,
             )?
             .into(),
             header_directory: directory.path.join(HEADER_DIRECTORY).into(),

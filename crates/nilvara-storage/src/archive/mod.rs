@@ -18,7 +18,7 @@ mod release;
 mod relocation;
 mod search;
 mod served_history;
-mod skipped_history;
+pub(crate) mod skipped_history;
 
 use std::{
     collections::BTreeSet,

@@ -441,6 +441,45 @@ fn skipped_blocks_of_another_branch_do_not_enter_the_history_of_served_accounts(
     assert_eq!(reader.take_missing_heights(), Some(41..=60));
 }
 
+/// Returns a pruning store whose snapshot has skipped the heights up to 60.
+fn open_skipping_store(fixture: &Fixture) -> Store {
+    let (mut store, _) = fixture.open_store().unwrap();
+    fixture.install_snapshot(&mut store, 60, 3).unwrap();
+    finalize_heights(fixture, &mut store, 61..=HEIGHT);
+    store
+}
+
+#[test]
+fn skipped_history_is_not_fetched_into_the_space_that_pruning_keeps_free() {
+    let mut fixture = create_pruning_fixture(&[RECIPIENT]);
+    fixture.options.min_free_bytes = u64::MAX / 2;
+    let reader = open_skipping_store(&fixture).create_reader();
+    assert_eq!((reader.take_missing_heights(), reader.has_stalled_backfill()), (None, true));
+}
+
+#[test]
+fn a_download_of_skipped_history_that_lacks_space_is_not_repeated_at_once() {
+    let fixture = create_pruning_fixture(&[RECIPIENT]);
+    let store = open_skipping_store(&fixture);
+    let reader = store.create_reader();
+    let mut writer = FetchedWriter::new(reader.clone(), reader.take_missing_heights().unwrap()).unwrap();
+    reader.set_state_working_bytes(u64::MAX);
+    assert!(writer.stage_blocks(&create_batch(&fixture, 41)).is_err());
+    reader.set_state_working_bytes(0);
+    assert_eq!((reader.take_missing_heights(), reader.has_stalled_backfill()), (None, true));
+}
+
+#[test]
+fn skipped_history_that_no_peer_delivers_stops_counting_as_a_backfill() {
+    let fixture = create_pruning_fixture(&[RECIPIENT]);
+    let store = open_skipping_store(&fixture);
+    let reader = store.create_reader();
+    (0..15).for_each(|_| assert_eq!(reader.take_missing_heights(), Some(41..=60)));
+    assert_eq!((fetch_missing_range(&fixture, &reader), reader.has_stalled_backfill()), (Some(41..=60), false));
+    assert_eq!(std::iter::from_fn(|| reader.take_missing_heights()).take(100).count(), 20);
+    assert!(reader.has_stalled_backfill());
+}
+
 fn has_lost_history(reader: &StoreReader) -> bool {
     reader.has_lost_history(reader.get_first_intact_height())
 }
@@ -541,6 +580,20 @@ fn a_signer_with_a_new_key_state_has_lost_history_until_it_has_every_block_or_ac
         }
         wait_until(|| !has_lost_history(&store.create_reader()));
     }
+}
+
+#[test]
+fn a_failed_first_start_on_a_new_machine_does_not_hide_the_lost_history() {
+    let (fixture, key_state) = (create_fixture(HEIGHT, None), tempfile::tempdir().unwrap());
+    let (directories, key) = ([key_state.path().into()], create_key().public_key());
+    // A start that fails after it has locked the key leaves this directory.
+    fs::create_dir_all(get_key_state_path(key_state.path(), &key, fixture.genesis.compute_network_id())).unwrap();
+    let (mut store, _) =
+        Store::open_with_key_state(&directories, fixture.path(), &fixture.genesis, &key, fixture.options.clone())
+            .unwrap();
+    fixture.install_snapshot(&mut store, 40, 2).unwrap();
+    prune_for_a_second(&mut store);
+    assert!(has_lost_history(&store.create_reader()));
 }
 
 #[test]
