@@ -115,3 +115,12 @@ An idle node of two fell from 0.137 to 0.109 core (one pair). A devnet divides a
 All polling threads together take under 0.01, so their timers stay.
 
 Fat LTO with one codegen unit now saves only 1 to 3%: 20.5, 20.1 and 21.1 µs against 21.2, 20.6 and 21.3 at 30,000/s. Its build took 789 s against 434 on the busy machine. CI builds neither, but the quick start does, so it stays the profile `production`.
+
+The whole node, with all changes of that time in the other crates, against `4e2b396a`. Two nodes, three alternating runs at a load average of 125 to 200, without link-time optimization:
+
+| | Before | After | Target |
+|---|---|---|---|
+| µs per payment at 150,000/s in batches of 100 | 7.3, 6.8, 6.9 | 4.9, 5.3, 5.6 | 4 |
+| Single payments per second on two cores, of 160,000 offered | 69,500, 72,200, 72,600 | 100,300, 87,500, 93,000 | 120,000 |
+
+Both miss. A batched payment now takes 1.5 µs in the ledger, 0.8 in the indexes, 0.7 in the network, 0.6 in the API, and 0.5 or less in each other thread. A single one takes 17 µs: 4.2 in the verifier, 3.5 in the ledger, 3.0 in the network and 2.3 in the API.
