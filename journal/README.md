@@ -160,6 +160,8 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Overload and the block size](overload.md)
 - [Signature verification](signature-verification.md)
 - [The node's share of the latency](signing-path.md)
+- [Writing a payload while it executes](staged-payloads.md)
+- [Thread priorities and huge pages](thread-priorities.md)
 - [Finality after one block against `9b2e6f3`, simulated](simulated-comparison.md)
 - [A node's throughput](throughput.md)
 
