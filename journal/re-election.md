@@ -54,19 +54,20 @@ With terms of 16, the attacker still has 3% of the heights, so the p99 is the co
    [heartbeats](../docs/protocol.md#delay-monitor) then say that they sign. Rank 0 is *due* at once, and rank `i` after the *view timeout* `2.5d · log3(2 + i)`.
    `d` is the median heartbeat delay, at most the duration of the last height, and between `Δ/10` and `Δ`. It is at least `Δ/4` above rank 2, and that minimum rises by `max(Δ, T)/4`
    while a better payload is being fetched. At a node whose [link lags](../docs/network.md#backpressure) it is `Δ`.
-   Each better leader up to rank 2 that has signed the tip adds [twice the ledger's longest recent task](lost-region.md), at most `Δ/2`. At a backoff score under 4, one without a signature at the last two heights has no rank.
+   Each better leader up to rank 2 that has signed the tip adds [twice the ledger's longest recent task](lost-region.md), at most `Δ/2`. At a backoff score under 4, one without a signature at the last two heights has no rank, or above rank 0 without one on the tip.
+   While no better payload is pending, "rank 2" is rank 4, here and in rule 3. From rank 1 to that rank, a block is due [later if it is small](late-blocks.md#the-changes).
 3. A leader proposes `d` before it is due, unless it has executed a better block. Ranks above 2 carry no transactions. A leader replaces its block by an empty one if that is stale, or has had no certificate for `4Δ`.
    Outside backoff, a leader that
    lags abstains while over 60% of the weight signs and does not. After slow payloads, leaders propose only transactions that have had time to spread. They propose
    fewer after a payload has lost to an empty block in backoff, and while the quorum waits for signers that lag.
 4. A node relays and fetches a block from `d` before it is due, unless a better one is executed, and fetches any block with a
    certificate. Two blocks with transactions, or two without, disqualify their leader at that height. Both are relayed, and worse leaders move up one rank.
-   A signer prepares a second block no sooner than `2d` after its first, since it can then commit neither, unless over a third of the weight has prepared it. Such a block is also due at once.
+   A signer prepares a second block no sooner than `2d` after its first, since it can then commit neither, unless over a third of the weight has prepared only it, and the first has no more prepares. A block with a third is also due at once.
 5. In *backoff*, `d` is `Δ`, because an attacker can delay blocks and not heartbeats. A node is in backoff at a score of 8 to 11. A win of rank 0 subtracts 1, and any other adds its rank,
    at most 3. A height also adds 3 if it takes over `1.5Δ + 2T` (`2Δ + 2T` if `2T > Δ`), or is over 8 above the committed one. For 256 heights after a disqualification, backoff also spreads the two blocks after the best one.
 6. On each connection, and every `Δ/2` once its tip is `Δ + 2T` old, a node sends a summary to one peer. The peer answers with
    the certificates, votes, block and prepares that the node lacks, also those that end a delay of rule C7.
 7. Each prepare *approves* or *complains*, by the lowest bit of its nonce. If approvals outweigh complaints in the certificate that a block carries, the leader of its parent outranks the draw for its child.
-   A signer complains if it lags, if the block is `2d` late or omits a vote that the signer has held for a height, or if the same leader's block two heights below has omitted a transaction held for `2d`,
+   A signer complains if it lags, if the header is `2d` late or the payload [later than its size allows](late-blocks.md#the-changes), if the block omits a vote that the signer has held for a height, or if the same leader's block two heights below has omitted a transaction held for `2d`,
    or has hindered finality. So an attacker stays leader only while an honest signer approves. The odd and the even heights are each drawn anew once in 16, which is before omitted votes expire.
    So are the heights whose median time [ends an epoch](../docs/protocol.md#lost-work).
