@@ -67,7 +67,8 @@ impl Consensus {
         self.check_expiry_support();
         let (mut is_payload_pending, mut skipped_count) = (false, 0);
         // The time that the better leaders get to build their payloads.
-        let (ledger_time, mut build_time) = (self.pacemaker.ledger_time, Duration::ZERO);
+        let mut build_time = Duration::ZERO;
+        let ledger_time = round.proposal_ledger_time.unwrap_or(self.pacemaker.ledger_time);
         // Beyond this many validated blocks, only supported ones spread.
         let mut remaining_count = 1 + self.pacemaker.backoff.count_fallback_blocks();
         let (mut best_block, mut supported_rival) = (None, None);
@@ -115,6 +116,9 @@ impl Consensus {
             } else if best_block.is_some() && self.has_honest_prepare(hash) {
                 supported_rival.get_or_insert(hash);
             }
+        }
+        if self.pacemaker.proposal.is_some() {
+            round.proposal_ledger_time = Some(ledger_time);
         }
         if let Some((hash, due_time)) = best_block {
             self.pacemaker.candidate = self.select_candidate(&mut round, hash, due_time, supported_rival);

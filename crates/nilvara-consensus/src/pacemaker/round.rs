@@ -29,6 +29,8 @@ pub struct Round {
     pub delay: Duration,
     /// The delay that the heartbeats show, without the minimum of the timeouts.
     pub(crate) transit_time: Duration,
+    /// The `ledger_time` with which this node became due. Its own build raises the pacemaker's, and must not postpone its rank.
+    pub(crate) proposal_ledger_time: Option<Duration>,
     /// Each possible leader with its rank, best first. Ranks ascend, and may repeat.
     leaders: Vec<(PublicKey, usize)>,
     /// The leaders that were expected to propose at `start_time`.
@@ -56,6 +58,7 @@ impl Round {
             is_in_backoff,
             delay,
             transit_time: Duration::ZERO,
+            proposal_ledger_time: None,
             leaders: Vec::new(),
             expected_leaders,
             first_candidate: None,

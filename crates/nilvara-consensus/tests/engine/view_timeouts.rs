@@ -165,3 +165,31 @@ fn the_substitute_of_four_leaders_without_a_block_proposes_transactions_within_a
     });
     assert!(step_count <= expected + 8, "{step_count} steps against {expected}");
 }
+
+#[test]
+fn a_substitute_does_not_discard_its_payload_because_its_own_build_was_long() {
+    let mut cluster = start_cluster();
+    let find_leader_index = |cluster: &Cluster, rank: usize| {
+        let key = cluster.nodes[0].engine.round()?.leaders()[rank].0;
+        cluster.nodes.iter().position(|node| node.key.public_key() == key)
+    };
+    // The best leader signs, and never finishes its build.
+    let is_payload = |input: &Input| matches!(input, Input::PayloadBuilt { .. });
+    let index = loop {
+        cluster.run_steps(1);
+        if let Some(index) = find_leader_index(&cluster, 0) {
+            take_built_payloads(&mut cluster, index);
+        }
+        if let Some(index) = find_leader_index(&cluster, 1)
+            && cluster.nodes[index].inputs.iter().any(is_payload)
+        {
+            break index;
+        }
+    };
+    let node = &mut cluster.nodes[index];
+    let (key, height) = (node.key.public_key(), node.engine.tree().tip().height() + 1);
+    node.inputs.push(Input::LedgerBusy(Duration::from_millis(500)));
+    cluster.run_steps(1);
+    let mut blocks = cluster.nodes[index].engine.tree().list_blocks(height..=height);
+    assert!(blocks.any(|block| block.block.header().leader == key), "no block of rank 1 at height {height}");
+}
