@@ -305,11 +305,9 @@ fn an_incumbent_gains_no_weight_and_censors_only_briefly() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn an_attacker_that_proposes_late_on_slow_links_stalls_for_at_most_15_seconds() {
-    // With a tick of 25 ms, only about one seed in 24 shows it.
-    for (tick, seed) in
-        [50, 25].into_iter().flat_map(|tick_ms| (1..=24).map(move |seed| (Duration::from_millis(tick_ms), seed)))
-    {
-        let mut options = SimulationOptions { seed, tick, ..create_honest_options(13, 150, &["10s delay 1700ms"]) };
+    // About one run in 50 shows it, and most do if every height is drawn, as the last ones of an epoch are.
+    for (variant, seed) in (1..=24).flat_map(|seed| [(None, seed), (Some(Variant::DrawnLeaders), seed)]) {
+        let mut options = SimulationOptions { seed, variant, ..create_honest_options(13, 150, &["10s delay 1700ms"]) };
         (options.parameters.epoch_length, options.transfer_rate) = (3_600, 100);
         options.attacker = Some(AttackerOptions::new(AttackKind::Withhold, 0.25));
         let seconds = run_simulation(&options).unwrap().longest_stall_seconds;
