@@ -237,3 +237,17 @@ payload from 256 up. A client history lists these transfers as `foreign`. Its `n
 ```text
 released a block block=59d9… height=60 transaction_count=60000 wall_ms=1799371651386 is_withheld=false counter="cold_blocks"
 ```
+
+## The campaign with the rules for turns in a burst
+
+Seed 900 of each attack in every scenario but `hour` and `k51`. No run had a conflict, a halt or a penalty of an honest node. The worst run of any attack, in seconds:
+
+| Build | Runs | Weight | `ordinary`: p99 | `chosen`: p99, stall | Recovery: `partition`, `partition-chosen`, `restart` | `one-block`: p99 |
+|---|---|---|---|---|---|---|
+| `4e2b396a` | 63 | 25.8% | 6.2 | 23.2, 27.5 | 8.7, 30.9, 7.4 | 326 |
+| With [those rules](late-blocks.md#the-changes) | 63 | 25.8% | 5.6 | 23.5, 25.3 | 8.1, 54.6, 7.2 | 97 |
+| `557101f6`, also with notices and substitutes up to rank 4 | 58 | 25.6% | 5.2 | 22.6, 25.1 | **18.6**, 34.2, 7.0 | 79 |
+
+The last row has `chosen` for four attacks only. **One run missed its limit** of 15 s: `silent` in `partition`. The silent keys had lost weight, so the larger side committed 135 heights during the partition, but without the weight for finality.
+The two other nodes then synced for 12 s before their commits counted. Eight more seeds took 10 to 32 s, against 5 s before.
+The cause is the faster heights, with which the run reaches that state within its 20 minutes: `4e2b396a` takes 9 to 32 s in four runs of 30 minutes. It was not fixed.

@@ -63,3 +63,25 @@ A leader that dies within two heights of its turn still costs one timeout.
 - **Skipping silent leaders at any backoff score** seemed to raise the simulated p99 under `balance` with chosen delays: the median of six seeds went from 29 to 37 s. Hence the limit of 4, with which it was 35 s, so this may be noise.
 
 The skip also weakened the simulated attackers, which had never signed. They now sign decoys, and so are still waited for.
+
+## Dead leaders in a row
+
+On 128 VMs, a region took the re-elected leader and the next two ranks with it. Rank 3 waited 1.33 s, proposed an empty block, and 79,357 payments followed. That height set the p99 of 6.2 s, against 3.7 s in a run in which no leader died.
+
+| Change | Reason |
+|---|---|
+| Above rank 0, a leader that has not signed the tip is skipped | Live signers' prepares have arrived by then. Dead ranks in a row cost one timeout of 0.3 s |
+| Ranks 3 and 4 propose transactions on the short schedule, unless a better payload is pending | For leaders that die after signing the tip. The empty block is a remedy for slow payloads only |
+| A substitute keeps the `ledger_time` with which it became due | Its own build raised that time, so it was no longer due, discarded the payload and built it again. In one simulated run two leaders built five payloads in vain, and its p99 fell from 8.3 to 6.5 s |
+| [Honest leaders stay through a burst](late-blocks.md#turns-in-a-burst) | Each needless draw hit a dead leader once in four |
+
+Engine tests show each effect. **The simulator shows no gain of the mean:** with 6 of 24 nodes crashed in a burst, p99 over 80 seeds had a mean of 4.40 s and a worst of 7.4 s before, and 4.32 and 6.5 s after.
+Three dead ranks are one case in 64, and any change of timing draws other cases. Real nodes have not repeated that one.
+
+**What remains.** A dead best leader costs 0.3 s, and `ledger_time` if it has signed the tip, as does each further rank that has. A slow machine keeps the lead until its header is late, normally for one block of a burst.
+
+**Not adopted.**
+
+- Ranking only the signers of the last certificate: its author could omit every better leader.
+- Letting the slowest signers resign: more draws give an attacker more turns.
+- Counting a block's age from the relay of its certificate instead of its execution. The proof of section F holds, but it helps only nodes that are slower than the quorum, and changed no simulated p99 with a region down.

@@ -117,3 +117,56 @@ Submission to final at a delay of 250 ms, in seconds. The measurement is one run
 
 The estimate is for a small node, and for votes at their mean rate. Each of the 11 nodes cannot count its own 9% of the votes, and `k51` has so few that their variance sets the p99.
 The tuning of `vote_theta` keeps the old anchor, which suits the smaller `θ`, so `genesis` yields the same networks as before.
+
+## The leader's own anchor
+
+On slow links the slowest 1% were the leader's own clients. It prepared its block 2.1 s before the others, and so met the bound 11.1 s after the proposal instead of 9.5 s. The same holds in a burst with a region down.
+A leader now prepares after the measured delay plus its recent time for a payload, which counts up to `Δ/4`, or once a third has prepared. No bound changes, and the prepare arrives with the others'.
+
+Real nodes on a shared machine, in turn, with 200,000 accounts and no history. p99 in seconds:
+
+| | `slow-links --seconds 40 --settle-seconds 30`, 4 cores | `region-killed --nodes 12 --seconds 40 --loss 0.5% --finality-level vote_bound`, 8 cores |
+|---|---|---|
+| Before | 16.7, 16.4, 16.3 | 2.9, 3.7, 4.2 |
+| With it, and the [other leader rules](late-blocks.md#the-changes) | 15.5, 15.6, 15.8 | 3.0, 3.2, 3.1 |
+| With payload notices and faster gossip too | 15.4, 15.2 | 3.0, 2.6, 3.0 |
+
+The first figure of the first column is of `4e2b396a`. One more run with the change took 34.7 s, after [a suspension](bugs/consensus-waivers-after-suspension.md).
+With the region down, the leader met the bound 0.2 to 0.4 s after the median node before, and now with it. Over 32 simulated seeds, the mean p99 of that case fell from 4.71 to 4.41 s at `vote_bound`, and from 4.78 to 4.69 s at the default level.
+
+### Phases
+
+The last run of the last row, in milliseconds, as the median and the mean of the slowest 1%:
+
+| | `vote_bound`, steady | `vote_bound`, a region is killed in a burst | Slow links, default level |
+|---|---|---|---|
+| Client and admission | 34 / 28 | 44 / 108 | 36 / 58 |
+| Spread to the leader | 77 / 74 | 96 / 100 | 1,820 / 1,871 |
+| Wait for a proposal, with the build | 175 / 381 | 292 / 592 | 2,119 / 3,885 |
+| Header | 63 / 71 | 77 / 29 | 1,831 / 1,820 |
+| Payload, execution and fsync | 19 / 25 | 24 / 30 | 117 / 98 |
+| Prepare quorum | 94 / 136 | 196 / 212 | 1,836 / 1,870 |
+| Commit quorum | 86 / 90 | 155 / 168 | 1,833 / 1,890 |
+| **Votes** | 685 / 858 | 1,575 / 1,886 | 3,340 / 3,711 |
+| Storing, applying and answering | 16 / 18 | 24 / 40 | 50 / 161 |
+
+### The floors
+
+With the freshest anchor, `g` is `2d`, and the bound is met `w - d` after the certificate (formula).
+
+- **Slow links: 14.2 s.** One delay to the leader, two until its proposal, two to the certificate, and 5.2 s to the bound, since a node cannot count its own twelfth of the votes. The rest is 0.3 s of the votes' variance and 0.7 s of flushes and execution.
+  Only a proposal before the parent's certificate would remove a whole delay, and that changes rule C1, on which safety rests. The target of 15 s is missed by 0.2 to 0.4 s.
+- **`vote_bound` with a region down on 800 nodes: 2.3 s** at `d` = 0.2 s, without any execution: five delays, and 1.24 s to the bound. Each 10 ms of delay add 90 ms, so 2.5 s is out of reach in a burst.
+
+### The votes and the default level
+
+From the logs of 128 VMs at `4e2b396a`, in the 7 s after the loss of a region in a burst. `q` runs from a node's prepare to its certificate. The bound is logged up to 250 ms late.
+
+| `q` (s) | Under 0.4 | 0.4 to 0.6 | 0.6 to 0.8 | Over 0.8 | The leader |
+|---|---|---|---|---|---|
+| Pairs of a node and a block | 359 | 273 | 80 | 31 | 8 |
+| Median time from the certificate to the bound (s) | 1.50 | 1.69 | 2.01 | 2.15 | 1.98 |
+| Later than the age | 1% | 2% | 45% | 87% | 38% |
+
+So the votes delay the default level only from about 0.67 s on, as computed, and by at most 0.4 s. At `ff375e8b`, whose heights are shorter, they delayed none of 864 pairs.
+Commits as anchors would cap the wait at 1.5 s, which the median node already has. They were not built: they need another echo format, and half as many commits again must spread.
