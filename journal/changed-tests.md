@@ -180,3 +180,25 @@ An independent, model-run check read every changed line of an existing test, sce
 | The simulator | Block version 5 instead of 4. Its attacker sends no halt notices. One expected failure tries 100 seeds | As strict: the limits are the same, and the attacker had no notices before. No schedule has a false notice |
 | The history checker, and the models of the ledger and of recovery | Locks; a survivor with and without its promise | The earlier cases remain. The ledger's model never mixes locks with other secondary ids |
 | The other removed marks | The same inputs, or further ones | As strict or stricter |
+
+## Tests changed since `4e2b396a`
+
+An independent, model-run check read each change, and ran the old attackers on the new code. All figures are simulated. No limit was loosened.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The attacker `balance` | Releases its block 50 to 200 ms after the honest one, and always signs it | Stronger: 18 rival certificates in four seeds, against 2. Both earlier forms meet the limits at the tests' seed |
+| The attacker `future-timestamps` | Mines its own quorum | Stronger: 40 blocks in four seeds, against 14. The old form passes |
+| The secret history | Forks from the victim's last commit | As strict. The old form passes both tests |
+| The expected failure on a slow quorum | 24 seeds instead of one | Hides nothing: a stall of over 25 s in 2 of 24 seeds, and in 3 before |
+| The expected failure on links of 1.7 s | Also with drawn leaders | The 24 original runs remain. With drawn leaders, the mean stall is 19.6 s, and was 21.9 |
+| The simulator | Notices, an optional ledger time, and chunk delays by payload id | As strict. The attacker may delay every notice |
+| `a_request_to_a_peer_that_has_failed_…` | Waits for the request, and allows 360 ms instead of 400 | Stricter |
+| `a_new_disk_asks_for_the_hash_of_a_pack_…` | Waits for the last pack | The same assertions, without a race |
+| `a_payload_is_verified_while_…`, `an_announced_payload_is_proposed_…` | Other triggers: a gap, and a rival payload | The old ones no longer reach those paths |
+| Overlapping camt.053 statements | The new test has only whole days | Narrower. An unfinished day remains an expected failure |
+| Four removed marks, the field arithmetic, the ledger's model, an unknown storage format | The same inputs, or further ones | As strict or stricter |
+
+`chosen_delays_neither_stall_nor_censor_for_a_minute` has one seed. Beside `balance`, 2 of 95 seeds now stall for over 60 s (seed 2: 62 s), and the longest before was 57 s.
+With the old attacker, the longest stall has grown by 2.7 ± 0.9 s from a mean of about 31 s. Of seven rules removed in turn, only the substitutes' transactions at ranks 3 and 4 mattered, for about half of it, which is within the noise.
+`bounce`, `censor` and `combined` are within 1.3 s in 32 seeds.
