@@ -78,6 +78,8 @@ On 128 VMs, a region took the re-elected leader and the next two ranks with it. 
 Engine tests show each effect. **The simulator shows no gain of the mean:** with 6 of 24 nodes crashed in a burst, p99 over 80 seeds had a mean of 4.40 s and a worst of 7.4 s before, and 4.32 and 6.5 s after.
 Three dead ranks are one case in 64, and any change of timing draws other cases. Real nodes have not repeated that one.
 
+**Cost.** A model-run review found longer stalls beside `balance` with chosen delays. Over 96 seeds of 180 s on nine nodes, the longest stall has a mean of 35.3 s, and 32.2 s without the first two changes. The worst is 62 s, and 67 s without them.
+
 **What remains.** A dead best leader costs 0.3 s, and `ledger_time` if it has signed the tip, as does each further rank that has. A slow machine keeps the lead until its header is late, normally for one block of a burst.
 
 **Not adopted.**
