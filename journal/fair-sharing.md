@@ -72,3 +72,22 @@ The same script with checked histories. Figures are the honest p99 of the worst 
 | `b89b1c64`, with a high priority on the shared VM | 4.54 | 4.95, 5.27, 4.91 | 14 in one run |
 
 With 1,000 accounts that is 1.85 to 2.10 times the usual p99, so the target of 2 has no margin. The earlier 7.5 s came from the machine's load, as far as these runs show.
+
+## A region that falls behind in a flood of large batches
+
+After the node became faster, `scripts/measure_spam.py BINARY large-batches --seconds 30 --quiet-seconds 10` became bimodal. In a bad run the two most distant nodes, which the
+quorum does not need, fall behind in the flood's first seconds and never catch up. One of them received as many bytes as a timely node while it lost 11 heights, so it downloads something twice.
+The flood is throttled only once most peers lag, which leaves such a node no spare bandwidth. Its clients' p99 grows to between 10 and 19 s.
+
+Four networks at a time on eight cores of a busy VM:
+
+| Build | Runs with an honest p99 above 7 s |
+|---|---|
+| `4e2b396a` | 0 of 5 |
+| `ffee84c3` | 1 of 5 |
+| `cd9e87f7` | 5 of 10 |
+| The same without key pushes; without arrival times; without both and without silent peers | 2 of 5 each |
+| `53ecde47`; the same with every admission on the ledger's thread | 1 of 10; 3 of 10 |
+| A later build without payload notices | 7 of 16 |
+
+These runs found no single cause. Single runs first pointed to the key pushes, and then to the admission, both wrongly. `many-accounts` was unchanged in one pair, at 5.0 against 4.9 s.
