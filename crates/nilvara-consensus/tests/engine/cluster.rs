@@ -46,6 +46,8 @@ pub struct Node {
     pub delayed_checks: Option<Vec<Input>>,
     /// Whether the engine has emitted [`Effect::ThrottleTransactions`].
     pub has_throttled: bool,
+    /// The epoch of each [`Effect::SetSigners`].
+    pub shared_epochs: Vec<u64>,
     /// The height of each [`Effect::CheckOmissions`].
     pub omission_check_heights: Vec<u64>,
     pub clock_offset_ms: i64,
@@ -174,6 +176,7 @@ impl Cluster {
             is_lagging: false,
             delayed_checks: None,
             has_throttled: false,
+            shared_epochs: Vec::new(),
             omission_check_heights: Vec::new(),
             clock_offset_ms,
             vote_time_offset_ms: 0,
@@ -367,6 +370,7 @@ impl Cluster {
             Effect::CheckOmissions { block, .. } => node.omission_check_heights.push(block.height()),
             Effect::Snapshot(snapshot) => node.latest_snapshot = Some(snapshot),
             Effect::RiskLowered { height, vote_risk } => node.lowered_risks.push((height, vote_risk)),
+            Effect::SetSigners { epoch, .. } => node.shared_epochs.push(epoch),
             Effect::ThrottleTransactions(_) => node.has_throttled = true,
             Effect::RecoveryResult { result, .. } => node.recovery_result = Some(result),
             Effect::StorePromise(promise) => node.promise = Some(*promise),

@@ -27,3 +27,12 @@ fn check_expected_proposals(mut cluster: Cluster, votes_per_step: usize, is_requ
         }
     }
 }
+
+#[test]
+fn gossip_learns_the_signers_of_each_epoch_once() {
+    let mut cluster = Cluster::with_epoch_length(4, 8);
+    cluster.run_seconds(30.0);
+    let epoch = cluster.get_status(0).signing.epoch;
+    assert!(epoch >= 2, "epoch {epoch}");
+    assert_eq!(cluster.nodes[0].shared_epochs, Vec::from_iter(0..=epoch));
+}

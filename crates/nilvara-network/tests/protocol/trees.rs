@@ -137,3 +137,24 @@ fn a_request_to_a_peer_that_has_failed_is_repeated_before_its_timeout() {
     run_load(&mut simulation, 18 * STEP, |_| {});
     assert_eq!(simulation.nodes[1].protocol.get_statistics().distinct_transaction_count, 1);
 }
+
+#[test]
+fn the_prepares_that_a_failed_peer_has_pushed_are_requested_from_the_others() {
+    let mut simulation = connect_nodes(NetworkConfig::default(), 6);
+    broadcast_message(&mut simulation, 5, ConsensusMessage::Attestation(create_attestation(1, 7)));
+    let list_filter_states = |frames: Vec<(usize, Frame)>| {
+        Vec::from_iter(frames.into_iter().filter_map(|entry| match entry {
+            (1, Frame::Control(nilvara_network::ControlFrame::PushFilter(filter))) => Some(filter.prepares.contains(7)),
+            _ => None,
+        }))
+    };
+    assert_eq!(
+        list_filter_states(run_load(&mut simulation, SECOND, |_| {}))
+            .iter()
+            .filter(|is_filtered| **is_filtered)
+            .count(),
+        3
+    );
+    simulation.nodes[5].side = 1;
+    assert_eq!(list_filter_states(run_load(&mut simulation, SECOND / 2, |_| {})), [false; 5]);
+}
