@@ -78,3 +78,17 @@ Only the prepares were also run alone, twice: from the 90th percentile's fsync t
 
 On 128 nodes on VMs, the header now reaches 90% of the farthest region after about 175 ms, against 139 ms for the link. The rest is two hops of 15 ms within regions.
 The busiest origin still pushes to all its peers, at three times the mean node's rate. With simulated links of 110 Mbit/s that fills its uplink, and a height takes about 100 ms longer. Delegating to nearby peers would let one that withholds delay a large share of the payments.
+
+## An open cost: floods of large batches
+
+`scripts/measure_spam.py BINARY large-batches --seconds 30 --quiet-seconds 10` has two modes on links of 25 Mbit/s. In the bad one, the downlinks of the two most distant nodes stay full, and the honest p99 reaches 7 to 18 s instead of about 4.
+These changes make it more frequent. Four or five networks ran at once on 8 or 12 cores, at a load average near 200, so the counts are rough. The last two rows are unoptimized builds.
+
+| Version | Runs above 7 s |
+|---|---|
+| All changes switched off | 3 of 9 |
+| All on | 7 of 14 |
+| All but the prepares and the search off for 10 s after links have had queues | **0 of 12** |
+| The same, but a parent that still pushes always survives a repair | 6 of 12 |
+
+So that rule for repairs is the suspect. The third row is not adopted, because it fails three simulated tests of congestion: normal transactions beside excess ones then have a p99 of 2.03 and 2.51 s against a limit of 2 s. I have not found why.
