@@ -1,5 +1,7 @@
 # Announcing a payload before its block
 
+**This design was removed,** because it showed no gain on real nodes. Only the rewards that create an account remain.
+
 ## Problem
 
 A payment's p99 is its spread, plus the wait for a leader's selection, plus that block's time to its certificate, plus the age. A height was one chain: the build, the header, the payload, its execution, the fsync and the prepare quorum.

@@ -41,8 +41,7 @@ BLOCK_PHASES = [
     ("stored", "fsync of the final block", None),
     ("final", "Applying it to the state", None),
 ]
-REQUEST_PHASES = ["Client to node", "Admission", "Transaction spread to the leader", "Wait for a selection"]
-REQUEST_PHASES += ["An announced payload's build and wait for the header", "Build"]
+REQUEST_PHASES = ["Client to node", "Admission", "Transaction spread to the leader", "Wait for a proposal", "Build"]
 REQUEST_PHASES += [name for _, name, _ in BLOCK_PHASES] + ["Answer"]
 
 
@@ -142,11 +141,7 @@ class Run:
         proposal, admissions = self.proposals[block], self.times["admitted", transaction]
         ends = [min(self.times["submitted", transaction].values(), default=None), min(admissions.values())]
         ends += [admissions.get(proposal["leader"])]
-        early_time, build_time = (
-            self.times[event, proposal["height"]].get(proposal["leader"])
-            for event in ("early_build_requested", "build_requested")
-        )
-        ends += [early_time or build_time, build_time, proposal["time"]]
+        ends += [self.times["build_requested", proposal["height"]].get(proposal["leader"]), proposal["time"]]
         for event, _, limit in BLOCK_PHASES:
             end, limit_time = self.find_time(event, block, node), limit and self.find_time(limit, block, node)
             ends.append(min(end, limit_time) if end and limit_time else end)

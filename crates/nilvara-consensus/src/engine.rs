@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use nilvara_risk::get_table_hash_rate;
 use nilvara_types::{
     Block, BlockRisk, Certificate, ConsensusMessage, EpochProof, FinalityProof, Genesis, Hash, HashRate,
-    LEDGER_TIME_BLOCK_VERSION, ParameterProposal, PayloadCommitment, PayloadDescription, PeerId, PublicKey, SecretKey,
-    Signature, SignatureClaim, SignerTable, Vote, Work, verify_batch,
+    LEDGER_TIME_BLOCK_VERSION, ParameterProposal, PayloadCommitment, PeerId, PublicKey, SecretKey, Signature,
+    SignatureClaim, SignerTable, Vote, Work, verify_batch,
 };
 
 use crate::{AmbiguousBoundaries, ConsensusStatus, chain::BoundaryLog};
@@ -221,13 +221,6 @@ pub enum Input {
         request_id: u64,
         commitment: PayloadCommitment,
     },
-    /// Answers an [`Effect::ExpectProposal`] with `is_announced`.
-    EarlyPayloadBuilt {
-        parent: Hash,
-        commitment: PayloadCommitment,
-    },
-    /// The work of the [`Effect::CheckEarlyPayload`] with this payload id has ended. It is no verdict.
-    EarlyPayloadChecked(Hash),
     /// Answers [`Effect::CheckPayload`]. Never arrives if the payload is withheld.
     PayloadChecked {
         block: Hash,
@@ -352,14 +345,6 @@ pub enum Effect {
         parent: Hash,
         height: u64,
         content: PayloadContent,
-        /// Whether the engine will announce the payload (rule L8). The driver then builds one of any size, and uses it if it can.
-        is_announced: bool,
-    },
-    /// Fetches and executes an announced payload, whose parent is executed, so that [`Effect::CheckPayload`] has less to do.
-    /// Without a `source`, serves the payload of [`Input::EarlyPayloadBuilt`]. [`Effect::DiscardBlocks`] with its id ends both.
-    CheckEarlyPayload {
-        payload: PayloadDescription,
-        source: Option<PeerId>,
     },
     /// Selects and executes transactions on a parent whose payload is valid.
     BuildPayload(PayloadRequest),

@@ -11,8 +11,6 @@ pub(crate) struct Timing {
     pub delay_bound: Duration,
     /// The lowest message delay that the view timeouts allow for (rule L2).
     pub min_view_delay: Duration,
-    /// A leader announces its payload only if that is expected to save this much time (rule L8).
-    pub min_notice_lead: Duration,
     /// How long a signer counts as lagging after it has said so.
     pub lag_timeout: Duration,
     /// A longer height counts toward backoff. A height has three message delays, or two with pipelined votes.
@@ -69,7 +67,6 @@ impl Timing {
         Self {
             delay_bound,
             min_view_delay: delay_bound / 10,
-            min_notice_lead: delay_bound / 20,
             lag_timeout: stall_timeout,
             slow_height_duration: delay_bound * (4 - u32::from(parameters.has_pipelined_votes())) / 2
                 + 2 * block_interval,

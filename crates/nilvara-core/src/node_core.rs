@@ -105,9 +105,6 @@ impl<E: Engine + ?Sized> Core<E> {
                 Effect::CheckPayload { ref block, source } => {
                     (Some(Command::FetchPayload { block: block.clone(), source }), Some(effect))
                 }
-                Effect::CheckEarlyPayload { payload, source: Some(source) } => {
-                    (Some(Command::FetchEarlyPayload { payload, source }), Some(effect))
-                }
                 Effect::DiscardBlocks(ref hashes) => (Some(Command::DiscardBlocks(hashes.clone())), Some(effect)),
                 _ => (None, Some(effect)),
             };

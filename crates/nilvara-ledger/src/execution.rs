@@ -389,12 +389,6 @@ impl<'a> Executor<'a> {
         self.writer.build_address_filter()
     }
 
-    /// Returns whether [`State::append_rewards`] will accept `miners`, which no transaction names.
-    pub fn can_append_rewards(&self, miners: &[PublicKey]) -> bool {
-        self.version >= BATCH_RULES_VERSION
-            && self.parent_globals.has_supply_for(self.genesis.vote_reward, miners.len())
-    }
-
     /// Encodes the changes, which takes a third of a block's time, and applies them to the tip.
     pub fn into_delta(self) -> Delta {
         self.writer.into_delta()

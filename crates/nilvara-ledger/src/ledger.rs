@@ -1,7 +1,6 @@
 //! The writer's interface: admission, and the life cycle of a block's payload.
 
 mod batches;
-mod early_execution;
 mod fees;
 mod omissions;
 mod rewards;
@@ -20,7 +19,6 @@ use nilvara_types::{
 };
 use parking_lot::RwLock;
 
-pub use self::early_execution::EarlyExecution;
 use crate::{
     Admission, AdmissionError, BlockContext, ExecutedPayload, GenesisError, LedgerReader, MempoolLimits, Origin,
     PastState, PayloadError, Selection, SnapshotError, SnapshotExport, SnapshotImporter,

@@ -56,7 +56,7 @@ pub use instructions::{
     AccountInstructions, InstructionBook, InstructionFilter, InstructionTotals, Mark, OpenInstruction, SearchReport,
     SetError, SetFinder,
 };
-pub use ledger::{BuiltPayload, EarlyExecution, Ledger};
+pub use ledger::{BuiltPayload, Ledger};
 pub use legacy::LegacyManifest;
 pub use mempool::{MempoolUsage, PendingTransaction};
 pub use nilvara_state::MAX_CHUNK_BYTES;

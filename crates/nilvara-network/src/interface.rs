@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 pub use nilvara_types::Priority;
-use nilvara_types::{Block, ConsensusMessage, Hash, Payload, PayloadDescription, PeerId, SignerTable, Transaction};
+use nilvara_types::{Block, ConsensusMessage, Hash, Payload, PeerId, SignerTable, Transaction};
 
 /// The limit on the body of a request.
 pub const MAX_REQUEST_BYTES: usize = 64 << 10;
@@ -86,17 +86,6 @@ pub enum Command {
         block: Arc<Block>,
         payload: Payload,
     },
-    /// Like `FetchPayload`, for an announced payload. Its events, and `DiscardBlocks`, have the payload's id in place of a block's
-    /// hash, until a command names a block with that payload.
-    FetchEarlyPayload {
-        payload: PayloadDescription,
-        source: PeerId,
-    },
-    /// Like `PublishPayload`, for an own announced payload.
-    PublishEarlyPayload {
-        payload: PayloadDescription,
-        transactions: Payload,
-    },
     PublishTransactions {
         transactions: Vec<Transaction>,
         source: Option<PeerId>,
@@ -131,7 +120,7 @@ impl Command {
     pub fn is_urgent(&self) -> bool {
         matches!(
             self,
-            Self::Broadcast { message: ConsensusMessage::Block(_) | ConsensusMessage::PayloadNotice(_), .. }
+            Self::Broadcast { message: ConsensusMessage::Block(_), .. }
                 | Self::Broadcast {
                     message: ConsensusMessage::Attestation(_) | ConsensusMessage::Heartbeat(_),
                     source: None

@@ -18,9 +18,7 @@ use crate::{
     gossip::{Gossip, is_network_congested, item_cache::PREFETCH_COUNT},
     interface::{Command, Event, MAX_RESPONSE_BYTES, NodeKey, PeerInfo, Priority, RequestId, Statistics},
     peers::peer_manager::PeerManager,
-    relay::{
-        block_relay::BlockRelay, compression::GossipView, payload_owner::PayloadOwner, payload_relay::PayloadRelay,
-    },
+    relay::{block_relay::BlockRelay, compression::GossipView, payload_relay::PayloadRelay},
     requests::Requests,
     schedule::{Schedule, TRANSFER_TIME, is_economical},
     signatures::SignatureGossip,
@@ -137,20 +135,6 @@ impl Protocol {
             Command::Broadcast { message: ConsensusMessage::Echo(statement, echo), source } => {
                 self.signatures.publish_echo(context, statement, echo, source);
             }
-            Command::Broadcast { message: ConsensusMessage::PayloadNotice(notice), source } => {
-                let owner = PayloadOwner::from_notice(&notice.payload);
-                self.payloads.announce_payload(
-                    context,
-                    owner,
-                    self.signatures.find_children(context, &owner.leader, source),
-                );
-                let frame = Frame::from_message(ConsensusMessage::PayloadNotice(notice));
-                for slot in context.get_slots().iter() {
-                    if Some(context.get_peer(slot).link.peer) != source {
-                        context.send_frame(slot, frame.clone());
-                    }
-                }
-            }
             Command::Broadcast { message, source } => {
                 // One vote in 256, the same on every node, for `scripts/block_spread.py`.
                 if let ConsensusMessage::Vote(vote) = &message
@@ -170,12 +154,8 @@ impl Protocol {
                     return;
                 }
                 if let ConsensusMessage::Block(block) = &message {
-                    let owner = PayloadOwner::from_block(block);
-                    self.payloads.announce_payload(
-                        context,
-                        owner,
-                        self.signatures.find_children(context, &owner.leader, source),
-                    );
+                    let children = self.signatures.find_children(context, &block.header().leader, source);
+                    self.payloads.announce_block(context, block, children);
                 }
                 self.blocks.broadcast_message(message, source);
             }
@@ -189,18 +169,9 @@ impl Protocol {
             Command::RequestBlock { hash, peer } => self.blocks.request_block(context, hash, peer),
             Command::FetchPayload { block, source } => {
                 self.schedule.record_transfer(context.now);
-                self.payloads.fetch_payload(context, PayloadOwner::from_block(&block), source);
+                self.payloads.fetch_payload(context, &block, source);
             }
-            Command::PublishPayload { block, payload } => {
-                self.payloads.publish_payload(context, PayloadOwner::from_block(&block), payload)
-            }
-            Command::FetchEarlyPayload { payload, source } => {
-                self.schedule.record_transfer(context.now);
-                self.payloads.fetch_payload(context, PayloadOwner::from_notice(&payload), Some(source));
-            }
-            Command::PublishEarlyPayload { payload, transactions } => {
-                self.payloads.publish_payload(context, PayloadOwner::from_notice(&payload), transactions)
-            }
+            Command::PublishPayload { block, payload } => self.payloads.publish_payload(context, &block, payload),
             Command::PublishTransactions { transactions, source, priority } => {
                 for chunk in transactions.chunks(PREFETCH_COUNT) {
                     self.transactions.cache.prefetch_items(chunk);
@@ -439,10 +410,7 @@ impl Protocol {
         let starts_cycle = self.schedule.is_cycle_due(now) && self.has_gossip();
         let includes_transactions = starts_cycle && self.schedule.start_cycle(&mut self.context);
         let is_urgent = |(_, message): &(PeerId, ConsensusMessage)| {
-            matches!(
-                message,
-                ConsensusMessage::Block(_) | ConsensusMessage::Certificate(_) | ConsensusMessage::PayloadNotice(_)
-            )
+            matches!(message, ConsensusMessage::Block(_) | ConsensusMessage::Certificate(_))
         };
         let delivers_prepares = self.schedule.is_prepare_delivery_due(&self.context)
             && self.messages.deliveries.iter().any(|delivery| delivery.item.is_prepare());

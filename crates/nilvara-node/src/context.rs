@@ -57,8 +57,6 @@ pub struct Context {
     pub backfill_state: RwLock<BackfillState>,
     /// The executed blocks above the stored block.
     pub tentative_blocks: RwLock<HashMap<Hash, ExecutedBlock>>,
-    /// Of the latest [`LedgerTask::CheckPayload`], which may still be queued behind the early execution of its payload.
-    pub requested_block: RwLock<Option<Arc<Block>>>,
     /// Whether a client has waited for `max_risk` since the engine's last poll.
     pub is_vote_risk_awaited: AtomicBool,
     pub histograms: Histograms,
@@ -106,7 +104,6 @@ impl Context {
             run_token: OnceLock::new(),
             backfill_state: RwLock::default(),
             tentative_blocks: RwLock::default(),
-            requested_block: RwLock::default(),
             histograms: Histograms::default(),
             recovery: Default::default(),
             verifier: VerifierQueue::new(config.ledger.verification_delay),

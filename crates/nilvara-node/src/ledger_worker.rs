@@ -9,9 +9,9 @@ use crossbeam_channel::{Receiver, select_biased};
 use foldhash::HashMap;
 use nilvara_consensus::{ChainSnapshot, Input, PayloadContent, PayloadRequest, PayloadVerdict};
 use nilvara_core::sync::{SyncInput, VerifiedSnapshot};
-use nilvara_ledger::{BlockContext, BuiltPayload, EarlyExecution, ExecutedPayload, Ledger, Selection};
+use nilvara_ledger::{BlockContext, BuiltPayload, ExecutedPayload, Ledger, Selection};
 use nilvara_network::Network;
-use nilvara_types::{Block, CommittedBatch, Hash, Payload, PayloadDescription, PublicKey};
+use nilvara_types::{Block, CommittedBatch, Hash, Payload, PublicKey};
 
 use crate::{
     admission::{admit_submission, publish_transactions},
@@ -52,9 +52,7 @@ pub enum LedgerTask {
         parent: Hash,
         height: u64,
         content: PayloadContent,
-        is_announced: bool,
     },
-    CheckEarlyPayload(PayloadDescription),
     BuildPayload(PayloadRequest),
     BindPayload {
         built: Box<BuiltPayload>,
@@ -65,7 +63,7 @@ pub enum LedgerTask {
         block: Arc<Block>,
         min_age: Duration,
     },
-    /// `block` is a block's hash, or the id of an announced payload. `is_valid` tells whether every signature is valid.
+    /// `is_valid` tells whether every signature is valid.
     PayloadVerified {
         block: Hash,
         payload: Payload,
@@ -88,39 +86,9 @@ struct UncheckedBlock {
 
 /// A payload without rewards, built before its request.
 pub struct EarlyPayload {
-    parent: Hash,
     content: PayloadContent,
     built: BuiltPayload,
-    is_announced: bool,
     pub expiry_time: Duration,
-}
-
-impl EarlyPayload {
-    fn is_usable_for(&self, parent: Hash, content: &PayloadContent) -> bool {
-        // The limits on the size and the age change with each height, and then apply from the next payload on.
-        let is_kept = self.is_announced && matches!(content, PayloadContent::Mempool { .. });
-        self.parent == parent && (is_kept || self.content == *content)
-    }
-}
-
-/// The payload that another leader has announced last.
-struct AnnouncedPayload {
-    id: Hash,
-    description: PayloadDescription,
-    /// Present once the signatures are verified.
-    transactions: Option<Payload>,
-    execution: Option<EarlyExecution>,
-}
-
-/// May be repeated for a block.
-fn report_valid_block(context: &Context, block: &Arc<Block>, payload: &ExecutedPayload, start_time: Instant) {
-    let is_repeated = context.tentative_blocks.read().contains_key(&block.hash());
-    context.insert_tentative_block(block, payload);
-    context.send_input(Input::PayloadChecked { block: block.hash(), verdict: PayloadVerdict::Valid });
-    if !is_repeated {
-        tracing::debug!(height = block.height(), duration = ?start_time.elapsed(), waiting = context.ledger.get_mempool_usage().waiting_count, "executed payload");
-        context.histograms.observe_block(context.read_clocks(), block);
-    }
 }
 
 pub struct LedgerWorker {
@@ -129,7 +97,6 @@ pub struct LedgerWorker {
     ledger: Ledger,
     snapshots: SnapshotAssembler,
     pub early_payload: Option<EarlyPayload>,
-    announced_payload: Option<AnnouncedPayload>,
     unchecked_blocks: HashMap<Hash, UncheckedBlock>,
     regossip_policy: RegossipPolicy,
     excess_age_end_time: Duration,
@@ -145,7 +112,6 @@ impl LedgerWorker {
             ledger,
             snapshots,
             early_payload: None,
-            announced_payload: None,
             unchecked_blocks: HashMap::default(),
             regossip_policy: RegossipPolicy::default(),
             excess_age_end_time: Duration::ZERO,
@@ -196,13 +162,8 @@ impl LedgerWorker {
 
     pub fn handle_task(&mut self, task: LedgerTask) -> anyhow::Result<()> {
         match task {
-            LedgerTask::BuildEarlyPayload { parent, height, content, is_announced } => {
-                self.build_early_payload(parent, height, content, is_announced)
-            }
-            LedgerTask::CheckEarlyPayload(description) => {
-                let id = description.compute_id();
-                self.announced_payload =
-                    Some(AnnouncedPayload { id, description, transactions: None, execution: None });
+            LedgerTask::BuildEarlyPayload { parent, height, content } => {
+                self.build_early_payload(parent, height, content)
             }
             LedgerTask::BuildPayload(request) => self.answer_payload_request(request),
             LedgerTask::BindPayload { built, block } => {
@@ -221,13 +182,6 @@ impl LedgerWorker {
                 }
             }
             LedgerTask::CheckPayload(block) => self.start_check(block),
-            LedgerTask::PayloadVerified { block, payload, is_valid }
-                if self.announced_payload.as_ref().is_some_and(|announced| announced.id == block) =>
-            {
-                if is_valid {
-                    self.execute_announced_payload(payload);
-                }
-            }
             LedgerTask::PayloadVerified { block, is_valid: false, .. } => {
                 self.unchecked_blocks.remove(&block);
                 self.context.send_input(Input::PayloadChecked { block, verdict: PayloadVerdict::Invalid });
@@ -241,7 +195,6 @@ impl LedgerWorker {
                     self.unchecked_blocks.remove(hash);
                     self.context.tentative_blocks.write().remove(hash);
                 }
-                self.announced_payload.take_if(|announced| hashes.contains(&announced.id));
                 self.ledger.discard_blocks(&hashes);
                 self.context.send_to_consensus(ConsensusTask::BlocksDiscarded(hashes.len()));
             }
@@ -260,8 +213,9 @@ impl LedgerWorker {
         }
     }
 
-    /// The ledger time is not known yet. A payload is executed again if a deadline lies between it and this estimate.
-    fn estimate_context(&self, parent: Hash, height: u64) -> BlockContext {
+    fn build_early_payload(&mut self, parent: Hash, height: u64, content: PayloadContent) {
+        let min_bytes = self.context.genesis.parameters.max_payload_bytes / EARLY_PAYLOAD_DIVISOR;
+        // The ledger time is not known yet. The payload is built again if a deadline lies between it and this estimate.
         let status = self.context.consensus_status.read();
         let version = if height == 1 {
             nilvara_types::BLOCK_VERSION
@@ -269,51 +223,14 @@ impl LedgerWorker {
             status.schedules.version.get_value(status.signing.epoch)
         };
         drop(status);
-        BlockContext { version, ..BlockContext::new(parent, height, self.context.read_clocks().wall_ms) }
-    }
-
-    fn build_early_payload(&mut self, parent: Hash, height: u64, content: PayloadContent, is_announced: bool) {
-        let (context, parameters) = (self.context.clone(), &self.context.genesis.parameters);
-        let (min_bytes, delay_bound) =
-            (parameters.max_payload_bytes / EARLY_PAYLOAD_DIVISOR, Duration::from_millis(parameters.delay_bound_ms));
-        if !is_announced && context.ledger.get_executable_payload_bytes() < min_bytes {
-            return;
+        let block_context =
+            BlockContext { version, ..BlockContext::new(parent, height, self.context.read_clocks().wall_ms) };
+        if self.context.ledger.get_executable_payload_bytes() >= min_bytes {
+            let (mut result, start_time) = (None, Instant::now());
+            self.build_payload(block_context, &[], &content, |built| result = Some(built));
+            let expiry_time = self.get_time() + start_time.elapsed() * EARLY_PAYLOAD_AGE_FACTOR;
+            self.early_payload = result.map(|built| EarlyPayload { content, built, expiry_time });
         }
-        let (mut result, start_time) = (None, Instant::now());
-        self.build_payload(self.estimate_context(parent, height), &[], &content, |built| {
-            if is_announced {
-                let (commitment, transactions) =
-                    (built.commitment(), nilvara_types::build_outlined_payload(built.transactions()));
-                context.send_to_consensus(ConsensusTask::EarlyPayloadBuilt { parent, commitment, transactions });
-            }
-            result = Some(built);
-        });
-        let lifetime = if is_announced { delay_bound } else { start_time.elapsed() * EARLY_PAYLOAD_AGE_FACTOR };
-        let expiry_time = self.get_time() + lifetime;
-        let built = result.filter(|built| !built.transactions().is_empty());
-        self.early_payload = built.map(|built| EarlyPayload { parent, content, built, is_announced, expiry_time });
-    }
-
-    /// Executes the verified `transactions` of `self.announced_payload`: for its block if that has arrived, or else early.
-    fn execute_announced_payload(&mut self, transactions: Payload) {
-        let Some(AnnouncedPayload { id, description, .. }) = self.announced_payload else { return };
-        let is_match = |entry: &&mut UncheckedBlock| entry.block.header().compute_payload_id() == id;
-        if let Some(unchecked) = self.unchecked_blocks.values_mut().find(is_match) {
-            unchecked.payload = Some(transactions);
-            return self.execute_ready_blocks();
-        }
-        let block_context = self.estimate_context(description.parent, description.height);
-        let (context, start_time) = (&self.context, Instant::now());
-        let execution = self.ledger.execute_early(
-            block_context,
-            transactions.clone(),
-            || context.requested_block.read().clone().filter(|block| block.header().compute_payload_id() == id),
-            |block, payload| report_valid_block(context, block, payload, start_time),
-        );
-        crate::phase_log::log_block("executed_early", id);
-        self.announced_payload =
-            Some(AnnouncedPayload { id, description, transactions: Some(transactions), execution });
-        self.context.send_input(Input::EarlyPayloadChecked(id));
     }
 
     fn answer_payload_request(&mut self, request: PayloadRequest) {
@@ -321,15 +238,8 @@ impl LedgerWorker {
             request;
         let block_context = BlockContext { parent, height, version, timestamp_ms, fee_change };
         let built = (self.early_payload.take())
-            .filter(|early| early.is_usable_for(parent, &content) && self.get_time() < early.expiry_time)
-            .and_then(|EarlyPayload { built, is_announced, .. }| {
-                let transactions = built.transactions().clone();
-                self.ledger.add_rewards(built, block_context, &rewarded_miners).or_else(|| {
-                    // The signers have fetched these transactions, so they are kept if they are still valid.
-                    let transactions = is_announced.then(|| nilvara_types::build_outlined_payload(&transactions))?;
-                    self.ledger.rebuild_payload(block_context, &rewarded_miners, transactions).ok()
-                })
-            })
+            .filter(|early| early.content == content && self.get_time() < early.expiry_time)
+            .and_then(|early| self.ledger.add_rewards(early.built, block_context, &rewarded_miners))
             .inspect(|_| tracing::debug!(height, "completed early payload"));
         let context = self.context.clone();
         let send_payload = |built: BuiltPayload| {
@@ -378,8 +288,6 @@ impl LedgerWorker {
         if let Some(payload) = &payload {
             self.network.publish_payload(block.clone(), nilvara_types::build_outlined_payload(payload));
         }
-        let announced = self.announced_payload.as_ref().filter(|entry| entry.id == block.header().compute_payload_id());
-        let payload = payload.or_else(|| announced?.transactions.clone());
         self.unchecked_blocks.entry(block.hash()).or_insert(UncheckedBlock { block, payload });
         self.execute_ready_blocks();
     }
@@ -395,17 +303,13 @@ impl LedgerWorker {
         for (block, payload) in candidates {
             let (hash, start_time) = (block.hash(), Instant::now());
             let context = &self.context;
-            let report_validity = |payload: &ExecutedPayload| report_valid_block(context, &block, payload, start_time);
-            let announced = self.announced_payload.take_if(|entry| entry.id == block.header().compute_payload_id());
-            let now = context.started_at.elapsed();
-            if let Some(execution) = announced.and_then(|announced| announced.execution)
-                && self.ledger.complete_early_execution(execution, &block, now, report_validity)
-            {
-                tracing::debug!(height = block.height(), "completed early execution");
-                self.unchecked_blocks.remove(&hash);
-                continue;
-            }
-            match self.ledger.check_and_report_payload(&block, payload, now, report_validity) {
+            let report_validity = |payload: &ExecutedPayload| {
+                context.insert_tentative_block(&block, payload);
+                context.send_input(Input::PayloadChecked { block: hash, verdict: PayloadVerdict::Valid });
+                tracing::debug!(height = block.height(), duration = ?start_time.elapsed(), waiting = context.ledger.get_mempool_usage().waiting_count, "executed payload");
+                context.histograms.observe_block(context.read_clocks(), &block);
+            };
+            match self.ledger.check_and_report_payload(&block, payload, self.get_time(), report_validity) {
                 Ok(_) => {}
                 Err(error) if error.is_invalid_block() => {
                     tracing::warn!(block = %hash, %error, "invalid payload");

@@ -38,10 +38,6 @@ pub fn log_effect(effect: &Effect) {
             let (height, count) = (block.height(), block.header().payload.transaction_count);
             trace!(target: "phase", block = block.hash().get_prefix(), height, count, "proposed");
         }
-        Effect::ExpectProposal { height, is_announced: true, .. } => log_height("early_build_requested", *height),
-        Effect::CheckEarlyPayload { payload, .. } => {
-            trace!(target: "phase", block = payload.compute_id().get_prefix(), height = payload.height, "announced");
-        }
         Effect::CheckPayload { block, .. } => log_block("received", block.hash()),
         Effect::Persist { messages, .. } => log_signatures("prepare_signed", "commit_signed", messages),
         Effect::Finalize(finalization) if finalization.is_final => {

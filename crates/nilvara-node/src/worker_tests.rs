@@ -594,14 +594,7 @@ fn an_early_payload_is_built_only_from_a_large_mempool_and_answers_only_an_equal
         });
     };
     let build_early_payload = |worker: &mut LedgerWorker| {
-        worker
-            .handle_task(LedgerTask::BuildEarlyPayload {
-                parent,
-                height,
-                content: content.clone(),
-                is_announced: false,
-            })
-            .unwrap();
+        worker.handle_task(LedgerTask::BuildEarlyPayload { parent, height, content: content.clone() }).unwrap();
     };
 
     submit_transactions(&mut worker, 0..transaction_count - 1);
@@ -674,68 +667,6 @@ async fn only_a_submission_with_an_unexecutable_transaction_waits_for_the_ledger
         [Ok(()), Err(nilvara_http::SubmitError::InvalidSignature), Ok(())]
     ));
     assert_eq!([0, 1, 2, 3].map(is_pending), [true, true, false, true]);
-}
-
-#[test]
-fn a_block_gets_its_verdict_from_its_announced_payload_only_if_the_signatures_are_valid() {
-    for (is_block_first, is_valid) in [(false, true), (true, true), (false, false)] {
-        let (node, mut worker, ..) = Node::start_without_ledger();
-        let ExecutedBlock { block, payload, .. } = node.history.blocks[&1].clone();
-        let description = PayloadDescription::from_header(block.header());
-        let mut tasks = [
-            LedgerTask::PayloadVerified { block: description.compute_id(), payload, is_valid },
-            LedgerTask::CheckPayload(block.clone()),
-        ];
-        tasks.rotate_left(is_block_first.into());
-        worker.handle_task(LedgerTask::CheckEarlyPayload(description)).unwrap();
-        tasks.into_iter().for_each(|task| worker.handle_task(task).unwrap());
-        assert_eq!(node.context.tentative_blocks.read().contains_key(&block.hash()), is_valid);
-    }
-}
-
-#[test]
-fn an_announced_payload_is_proposed_although_it_must_be_executed_again() {
-    let (node, mut worker, ..) = Node::start_without_ledger();
-    let ExecutedBlock { block, payload, .. } = node.history.blocks[&1].clone();
-    let (parent, height, content) = (block.parent(), 1, PayloadContent::Given(payload.clone()));
-    worker.handle_task(LedgerTask::BuildEarlyPayload { parent, height, content, is_announced: true }).unwrap();
-    node.wait_for_input(|input| matches!(input, Input::EarlyPayloadBuilt { .. }));
-    worker.early_payload.as_mut().unwrap().expiry_time = Duration::MAX;
-    // A rival payload undoes the early one. The mempool is empty.
-    worker.handle_task(LedgerTask::CheckPayload(block.clone())).unwrap();
-    worker
-        .handle_task(LedgerTask::PayloadVerified { block: block.hash(), payload: payload.clone(), is_valid: true })
-        .unwrap();
-    let request = PayloadRequest {
-        request_id: 0,
-        parent,
-        height,
-        version: BLOCK_VERSION,
-        timestamp_ms: 0,
-        fee_change: Default::default(),
-        rewarded_miners: vec![SecretKey::derive_insecure("new miner", 0).public_key()],
-        content: PayloadContent::Mempool { max_bytes: 1 << 20, extra_age: Duration::ZERO },
-    };
-    worker.handle_task(LedgerTask::BuildPayload(request)).unwrap();
-    node.wait_for_input(|input| {
-        let Input::PayloadBuilt { commitment, .. } = input else { return false };
-        assert_eq!(commitment.transactions_root, compute_transactions_root(&payload));
-        true
-    });
-}
-
-#[test]
-fn a_block_that_arrives_during_the_early_execution_gets_its_verdict_before_its_own_task() {
-    let (node, mut worker, ..) = Node::start_without_ledger();
-    let ExecutedBlock { block, payload, .. } = node.history.blocks[&1].clone();
-    let description = PayloadDescription::from_header(block.header());
-    worker.handle_task(LedgerTask::CheckEarlyPayload(description)).unwrap();
-    *node.context.requested_block.write() = Some(block.clone());
-    worker
-        .handle_task(LedgerTask::PayloadVerified { block: description.compute_id(), payload, is_valid: true })
-        .unwrap();
-    assert!(node.context.tentative_blocks.read().contains_key(&block.hash()));
-    node.wait_for_input(|input| matches!(input, Input::PayloadChecked { verdict: PayloadVerdict::Valid, .. }));
 }
 
 #[test]

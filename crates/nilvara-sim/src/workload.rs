@@ -244,11 +244,6 @@ impl Workload {
         }
     }
 
-    /// Links the id of an announced payload to it.
-    pub fn bind_payload_id(&mut self, id: Hash, commitment: &PayloadCommitment) {
-        self.indexes.insert(id, self.indexes[&commitment.rejections_hash]);
-    }
-
     pub fn execute_block(&self, block: &Arc<Block>) -> ExecutedBlock {
         let (payload, rejections) =
             (self.list_transactions(&block.hash()), self.get_payload(&block.hash()).list_rejections());

@@ -76,7 +76,6 @@ pub enum Domain {
     FileDraft = 69,
     WindowKey = 90,
     KeyHandover = 37,
-    PayloadId = 91,
 }
 
 /// A SHA-256 digest. Its text form is 64 hexadecimal digits.

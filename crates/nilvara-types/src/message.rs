@@ -27,8 +27,6 @@ pub enum ConsensusMessage {
     Recovery(Arc<crate::RecoveryMessage>),
     /// With the statement of its prepares.
     Echo(crate::Statement, Arc<crate::VoteEcho>),
-    /// Sent only on blocks of [`crate::PAYLOAD_NOTICE_BLOCK_VERSION`] or later.
-    PayloadNotice(Arc<crate::PayloadNotice>),
 }
 
 /// The limit on [`Heartbeat::nonces`].

@@ -123,8 +123,7 @@ impl Consensus {
         let Stage::Requested(request_time) = block.stage else { return };
         match verdict {
             PayloadVerdict::Valid => {
-                (block.stage, block.payload_duration) = (Stage::Validated, self.now.monotonic - request_time);
-                self.record_payload_time(hash);
+                (block.stage, block.payload_duration) = (Stage::Validated, self.now.monotonic - request_time)
             }
             PayloadVerdict::Invalid => block.stage = Stage::Invalid,
         }

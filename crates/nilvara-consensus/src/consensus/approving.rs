@@ -56,21 +56,16 @@ impl Consensus {
         )
     }
 
-    /// Asks the driver once whether the candidate or the new tip `hash` omits a transaction that its leader must have had.
-    /// A later check would delay the next payload, and undo its early execution.
-    pub(super) fn request_omission_check(&mut self, hash: Hash) {
-        if std::mem::replace(&mut self.pacemaker.omission_checked_block, hash) == hash {
-            return;
-        }
-        let block = self.chain.tree.find_block(&hash).expect("the tree holds the tip and the candidate");
+    /// Asks the driver whether the new tip omits a transaction that its leader must have had.
+    pub(super) fn request_omission_check(&mut self) {
+        let tip = self.chain.tree.tip();
         // The answer decides the prepare two heights above. A node that is catching up would revert its ledger for each block.
-        if self.chain.pool.highest_height() >= block.height() + 2 {
+        if self.chain.pool.highest_height() >= tip.height() + 2 {
             return;
         }
-        let time = self.pacemaker.find_inclusion_time(block, self.find_notice_time(block));
-        if let Some(time) = time.filter(|_| self.find_signer_index().is_some()) {
+        if let Some(time) = self.pacemaker.find_inclusion_time(tip).filter(|_| self.find_signer_index().is_some()) {
             let min_age = self.now.monotonic.saturating_sub(time);
-            self.effects.push(Effect::CheckOmissions { block: block.block.clone(), min_age });
+            self.effects.push(Effect::CheckOmissions { block: tip.block.clone(), min_age });
         }
     }
 }

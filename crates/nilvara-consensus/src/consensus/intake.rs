@@ -21,7 +21,6 @@ impl Consensus {
                 ConsensusMessage::Vote(vote) => self.receive_vote(source, vote),
                 ConsensusMessage::Echo(statement, echo) => self.receive_echo(source, statement, echo),
                 ConsensusMessage::Block(block) => self.receive_block(source, block),
-                ConsensusMessage::PayloadNotice(notice) => self.receive_notice(source, *notice),
                 ConsensusMessage::Certificate(certificate) => self.receive_certificate(source, certificate),
                 ConsensusMessage::Recovery(message) => self.receive_recovery_message(source, &message),
                 ConsensusMessage::Progress(progress) => self.answer_progress(source, &progress),
@@ -38,9 +37,6 @@ impl Consensus {
         let epoch = match message {
             ConsensusMessage::Vote(vote) => return self.chain.tree.find_votes(&vote.parent()).is_none(),
             ConsensusMessage::Echo(statement, _) => return self.chain.tree.find_block(&statement.block).is_none(),
-            ConsensusMessage::PayloadNotice(notice) => {
-                return self.chain.tree.find_block(&notice.payload.parent).is_none();
-            }
             ConsensusMessage::Block(block) => block.get_epoch(self.parameters().epoch_length),
             ConsensusMessage::Attestation(Attestation { statement, .. })
             | ConsensusMessage::Certificate(Certificate { statement, .. }) => statement.epoch,

@@ -7,7 +7,6 @@
 //!        follow a recovery               recovery/       G
 //!        resume after a start            reports.rs      R
 //!        rank, fetch and propose         proposing.rs    L1 to L5
-//!        announce the next payload       payload_notices.rs  L8
 //!        sign                            attesting.rs    S
 //!        finalize                        finalizing.rs   F, V
 //!                                        finality_inputs.rs  F1, W
@@ -25,7 +24,6 @@ mod handover;
 mod intake;
 mod legacy_basis;
 mod operations;
-mod payload_notices;
 mod progress;
 mod proposing;
 mod recovery;
@@ -95,7 +93,6 @@ pub struct Consensus {
     mined_echo: Option<echoing::MinedEcho>,
 
     pacemaker: Pacemaker,
-    notices: payload_notices::Notices,
     operation_pool: operations::OperationPool,
 
     signer: LocalSigner,
@@ -194,7 +191,6 @@ impl Consensus {
             inbox: Inbox::default(),
             mining_job: None,
             mined_echo: None,
-            notices: payload_notices::Notices::new(),
             operation_pool: operations::OperationPool::default(),
             signer: LocalSigner::new(timing, signing, signing_evidence.clone(), is_key_in_use),
             monitor: DelayMonitor::new(timing, key),
@@ -381,8 +377,6 @@ impl Engine for Consensus {
             Input::Message { source, message } => self.queue_message(source, message),
             Input::StoredBlock(block) => self.queue_message(LOCAL_PEER, ConsensusMessage::Block(block)),
             Input::PayloadBuilt { request_id, commitment } => self.record_built_payload(request_id, commitment),
-            Input::EarlyPayloadBuilt { parent, commitment } => self.announce_payload(parent, commitment),
-            Input::EarlyPayloadChecked(id) => self.record_early_execution(id),
             Input::PayloadChecked { block, verdict } => self.record_verdict(block, verdict),
             Input::OmissionFound(block) => self.pacemaker.record_omission(block),
             Input::CommittedBlocks { blocks, certificate } => self.adopt_committed_blocks(blocks, certificate),
@@ -432,9 +426,6 @@ impl Engine for Consensus {
         self.try_resume();
         self.run_round();
         self.sign_statements();
-        self.candidate().into_iter().for_each(|hash| self.request_omission_check(hash));
-        self.predict_proposal();
-        self.advance_notices();
         self.finalize_blocks();
         self.send_heartbeat();
         self.request_repair();

@@ -103,7 +103,7 @@ impl Consensus {
     fn close_heights(&mut self, first_height: u64) {
         let (pacemaker, context) = self.borrow_pacemaker();
         pacemaker.record_heights(context, first_height);
-        self.request_omission_check(self.chain.tree.tip().hash());
+        self.request_omission_check();
         let tip = self.chain.tree.tip();
         let rivals = self.chain.tree.list_blocks(first_height..=tip.height());
         let rivals: Vec<_> =

@@ -63,7 +63,9 @@ impl Consensus {
     pub(super) fn run_round(&mut self) {
         self.pacemaker.candidate = None;
         self.update_round();
-        let Some(mut round) = self.pacemaker.round.take() else { return };
+        let Some(mut round) = self.pacemaker.round.take() else {
+            return self.predict_proposal(self.chain.tree.tip().hash());
+        };
         self.check_expiry_support();
         let (mut is_payload_pending, mut skipped_count) = (false, 0);
         // The time that the better leaders get to build their payloads.
@@ -129,6 +131,12 @@ impl Consensus {
             round.record_candidate(self.now.monotonic, hash);
         }
         self.pacemaker.round = Some(round);
+        let candidate = self.pacemaker.candidate.and_then(|hash| self.chain.tree.find_block(&hash));
+        // An earlier payload would lack more transactions, and might have the wrong parent.
+        let is_likely_tip = |block: &&TreeBlock| self.has_quorum_votes(block) && self.has_honest_prepare(block.hash());
+        if let Some(candidate) = candidate.filter(is_likely_tip) {
+            self.predict_proposal(candidate.hash());
+        }
     }
 
     /// Returns the block to prepare now (rule L4). `best` is the best validated block, and `supported_rival` a worse one with
@@ -192,38 +200,33 @@ impl Consensus {
         }
     }
 
-    /// Returns the leaders of a child of `parent` that are expected to have rank 0. Only the last is expected to propose.
-    pub(super) fn list_first_leaders(&self, parent: Hash) -> Vec<PublicKey> {
-        let mut leaders = self.list_likely_leaders(parent);
-        let is_awaited = |key: &PublicKey| self.is_expected_leader(key) && !self.is_skipped_as_silent(key, 0);
-        leaders.truncate(leaders.iter().position(is_awaited).map_or(0, |index| index + 1));
-        leaders
-    }
-
     fn is_skipped_as_silent(&self, leader: &PublicKey, rank: usize) -> bool {
         self.count_unsigned_heights(leader) >= get_silent_height_count(rank) && self.pacemaker.backoff.is_score_low()
     }
 
-    /// Rules L3, T3 and C5.
-    fn select_content(&self, may_have_payload: bool) -> PayloadContent {
-        match may_have_payload && self.list_round_blocks(&self.key).next().is_none() {
-            true => self.select_early_content(self.chain.tree.tip().height() + 1),
-            false => PayloadContent::Given(Arc::default()),
+    /// While a child of `parent` lacks only its votes or its certificate, tells the driver once if this node is its best
+    /// leader that signs.
+    fn predict_proposal(&mut self, parent: Hash) {
+        let height = self.chain.tree.find_block(&parent).expect("the tree holds the parent").height() + 1;
+        if std::mem::replace(&mut self.pacemaker.predicted_parent, parent) == parent || !self.can_sign() {
+            return;
+        }
+        let order = self.list_likely_leaders(parent);
+        if order.iter().find(|key| self.is_expected_leader(key)) == Some(&self.key) {
+            self.effects.push(Effect::ExpectProposal { parent, height, content: self.select_content(true) });
         }
     }
 
-    /// Returns the content of this node's first block of `height`, at rank 0.
-    pub(super) fn select_early_content(&self, height: u64) -> PayloadContent {
-        match self.allows_transactions(height) {
+    /// Rules L3, T3 and C5.
+    fn select_content(&self, may_have_payload: bool) -> PayloadContent {
+        let has_payload = may_have_payload
+            && self.list_round_blocks(&self.key).next().is_none()
+            && self.chain.tree.tip().height() < self.chain.pool.checkpoint().get_end_height()
+            && self.count_uncommitted_heights() <= MAX_UNCOMMITTED_HEIGHTS;
+        match has_payload {
             true => self.pacemaker.limit_content(&self.timing, self.parameters()),
             false => PayloadContent::Given(Arc::default()),
         }
-    }
-
-    /// Rules E2 and C5.
-    pub(super) fn allows_transactions(&self, height: u64) -> bool {
-        height <= self.chain.pool.checkpoint().get_end_height()
-            && height <= self.chain.tree.committed().height() + MAX_UNCOMMITTED_HEIGHTS
     }
 
     fn count_uncommitted_heights(&self) -> u64 {

@@ -1,7 +1,6 @@
 //! Who proposes a height, and when (section L). All of this is policy: no safety rule reads a rank.
 
 mod backoff;
-mod notice_schedule;
 mod order;
 mod payload_limit;
 mod reelection;
@@ -18,7 +17,6 @@ pub use round::{MAX_PAYLOAD_RANK, Round};
 
 use self::{
     backoff::{Backoff, MAX_PENALTY},
-    notice_schedule::NoticeSchedule,
     order::{append_other_signers, list_ticket_holders},
     payload_limit::PayloadLimit,
     throttle::Throttle,
@@ -66,9 +64,6 @@ pub(crate) struct Pacemaker {
     held_vote_counts: VecDeque<(u64, Vec<(Hash, usize)>)>,
     /// The latest blocks that omit a transaction.
     omitting_blocks: VecDeque<Hash>,
-    /// The block of the last [`crate::Effect::CheckOmissions`].
-    pub omission_checked_block: Hash,
-    pub notice_schedule: NoticeSchedule,
     pub proposal: Option<Proposal>,
     /// When this node replaces its last block by an empty one, if that height still has no certificate.
     pub replacement_time: Option<Duration>,
@@ -96,8 +91,6 @@ impl Pacemaker {
             approval_deadline: Duration::ZERO,
             held_vote_counts: VecDeque::new(),
             omitting_blocks: VecDeque::new(),
-            omission_checked_block: Hash::ZERO,
-            notice_schedule: NoticeSchedule::default(),
             proposal: None,
             replacement_time: None,
             predicted_parent: Hash::ZERO,
@@ -166,8 +159,6 @@ impl Pacemaker {
         let round = Round::new(*context.timing, position, start_time, self.is_in_backoff(), delay, expected_leaders);
         self.round.insert(round).transit_time = transit_time;
         self.update_order(context);
-        let prepare_time = context.tree.tip().get_prepare_time().unwrap_or(context.now);
-        self.notice_schedule.record_round_start(context.now, position.1, prepare_time);
         let blocks =
             context.tree.list_blocks(position.1.saturating_sub(context.parameters.late_vote_heights)..position.1);
         self.held_vote_counts.retain(|(height, _)| height + 1 == position.1);
@@ -194,10 +185,10 @@ impl Pacemaker {
         self.omitting_blocks.contains(&block)
     }
 
-    /// Returns [`Round::get_inclusion_time`] if `block` is of the round, and its leader can be elected again.
-    pub fn find_inclusion_time(&self, block: &TreeBlock, notice_time: Option<Duration>) -> Option<Duration> {
-        let round = self.round.as_ref().filter(|round| round.position == (block.epoch, block.height()))?;
-        (self.reelects_leaders()).then(|| round.get_inclusion_time(notice_time).saturating_sub(self.ledger_time))
+    /// Returns [`Round::get_inclusion_time`] if the tip has ended the round, and its leader can be elected again.
+    pub fn find_inclusion_time(&self, tip: &TreeBlock) -> Option<Duration> {
+        let round = self.round.as_ref().filter(|round| round.position == (tip.epoch, tip.height()))?;
+        (self.reelects_leaders()).then(|| round.get_inclusion_time().saturating_sub(self.ledger_time))
     }
 
     /// Rule L1.

@@ -122,11 +122,8 @@ impl Round {
     }
 
     /// Returns the time since which a signer must have held a transaction to complain that a block omits it (rule L7).
-    /// An announced payload was selected one delay before `notice_time`, and is replaced after `Δ`.
-    pub fn get_inclusion_time(&self, notice_time: Option<Duration>) -> Duration {
-        let selection_time = notice_time.map_or(self.start_time, |time| time.saturating_sub(self.delay));
-        let min_time = self.start_time.saturating_sub(self.timing.delay_bound);
-        selection_time.clamp(min_time, self.start_time).saturating_sub(2 * self.delay)
+    pub fn get_inclusion_time(&self) -> Duration {
+        self.start_time.saturating_sub(2 * self.delay)
     }
 
     /// Returns the time from which a block of `rank` is proposed, relayed and fetched: one delay before it is due.

@@ -76,11 +76,6 @@ pub struct Cluster {
     pub options: EngineOptions,
     /// The parent, the height and the node's key of each [`Effect::ExpectProposal`].
     pub expected_proposals: Vec<(Hash, u64, PublicKey)>,
-    /// Whether the nodes answer an [`Effect::ExpectProposal`] for a notice.
-    pub builds_early: bool,
-    /// Of each [`Effect::CheckEarlyPayload`] and [`Effect::DiscardBlocks`].
-    pub early_checks: Vec<nilvara_types::PayloadDescription>,
-    pub discarded_hashes: Vec<Hash>,
     pub genesis: Arc<Genesis>,
     time: Duration,
     nonce: u64,
@@ -120,9 +115,6 @@ impl Cluster {
             min_payload_limit: u64::MAX,
             options: EngineOptions::default(),
             expected_proposals: Vec::new(),
-            builds_early: false,
-            early_checks: Vec::new(),
-            discarded_hashes: Vec::new(),
             genesis,
             time: Duration::ZERO,
             nonce: 0,
@@ -358,15 +350,9 @@ impl Cluster {
                 node.disk.stored_blocks.extend(finalization.blocks);
                 node.disk.certificate = Some(finalization.proof.certificate);
             }
-            Effect::ExpectProposal { parent, height, is_announced, .. } => {
-                self.expected_proposals.push((parent, height, node.key.public_key()));
-                let commitment = PayloadCommitment { transaction_count: self.transaction_count, ..Default::default() };
-                node.inputs.extend(
-                    (is_announced && self.builds_early).then_some(Input::EarlyPayloadBuilt { parent, commitment }),
-                );
+            Effect::ExpectProposal { parent, height, .. } => {
+                self.expected_proposals.push((parent, height, node.key.public_key()))
             }
-            Effect::CheckEarlyPayload { payload, .. } => self.early_checks.push(payload),
-            Effect::DiscardBlocks(hashes) => self.discarded_hashes.extend(hashes),
             Effect::CheckOmissions { block, .. } => node.omission_check_heights.push(block.height()),
             Effect::Snapshot(snapshot) => node.latest_snapshot = Some(snapshot),
             Effect::RiskLowered { height, vote_risk } => node.lowered_risks.push((height, vote_risk)),

@@ -11,7 +11,6 @@ mod late_blocks;
 mod late_commits;
 mod ledger_time;
 mod parameters;
-mod payload_notices;
 mod proof_bound;
 mod proposals;
 mod recovery;

@@ -64,11 +64,6 @@ impl MutatingSigner {
                 heartbeat.key = keyring.public_key();
                 heartbeat.signature = keyring.sign(&heartbeat.compute_signing_hash(&checkpoint.network_id));
             }
-            ConsensusMessage::PayloadNotice(notice) => {
-                let notice = Arc::make_mut(notice);
-                notice.payload.leader = keyring.public_key();
-                notice.signature = keyring.sign(&notice.payload.compute_id());
-            }
             ConsensusMessage::ReportRequest(request) => {
                 request.key = keyring.public_key();
                 request.signature = keyring.sign(&request.compute_signing_hash(&checkpoint.network_id));
@@ -83,14 +78,7 @@ impl MutatingSigner {
     fn add_rare_samples(&mut self, block: &Block) {
         let (key, signature, tip_height) = (block.header().leader, block.signature(), block.height().saturating_sub(1));
         self.samples.extend(block.body().certificates.iter().cloned().map(ConsensusMessage::Certificate));
-        let payload = nilvara_types::PayloadDescription::from_header(block.header());
-        let payload = nilvara_types::PayloadDescription {
-            height: payload.height.saturating_add(1),
-            parent: block.hash(),
-            ..payload
-        };
         self.samples.extend([
-            ConsensusMessage::PayloadNotice(nilvara_types::PayloadNotice { payload, signature }.into()),
             ConsensusMessage::ReportRequest(ReportRequest {
                 key,
                 timestamp_ms: tip_height,

@@ -8,7 +8,6 @@ mod cancellation;
 mod capacity;
 mod concurrent_admission;
 mod currencies;
-mod early_execution;
 mod execution;
 mod fee_changes;
 mod fixture;

@@ -6,5 +6,4 @@ pub mod certificate_relay;
 pub mod compression;
 mod key_fetch;
 mod payload_fetch;
-pub mod payload_owner;
 pub mod payload_relay;

@@ -4,12 +4,11 @@ use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use nilvara_config::PayloadEncoding;
-use nilvara_types::{Hash, Payload, PayloadCommitment, PeerId, Transaction};
+use nilvara_types::{Block, Hash, Payload, PayloadCommitment, PeerId, Transaction};
 
 use super::{
     assembly::Assembly,
     payload_fetch::{MAX_SMALL_REQUESTS, PayloadFetch},
-    payload_owner::PayloadOwner,
 };
 use crate::{
     context::{Context, MAX_PEERS, Slot, SlotSet, create_slot_table},
@@ -68,8 +67,6 @@ enum Content {
 struct PayloadState {
     height: u64,
     commitment: PayloadCommitment,
-    /// The [`PayloadOwner::hash`] of each block with this payload, or else that of its notice.
-    owners: Vec<Hash>,
     content: Content,
     /// The charged length of a complete payload.
     byte_count: u64,
@@ -95,7 +92,6 @@ struct PayloadState {
 }
 
 pub struct PayloadRelay {
-    /// By payload id, which this module and the frames have in place of a block's hash.
     states: HashMap<Hash, PayloadState>,
     /// The height and hash of each block that is being fetched or has something to send.
     active_blocks: BTreeSet<(u64, Hash)>,
@@ -111,25 +107,20 @@ impl PayloadRelay {
     }
 
     /// Returns the block's state, or `None` if its `transaction_count` is 0 or impossibly large.
-    fn activate_block(&mut self, owner: PayloadOwner) -> Option<&mut PayloadState> {
-        let PayloadOwner { hash, payload_id, height, commitment, .. } = owner;
+    fn activate_block(&mut self, block: &Block) -> Option<&mut PayloadState> {
+        let (height, commitment) = (block.height(), block.header().payload);
         if !(1..=self.max_payload_bytes / MIN_TRANSACTION_BYTES).contains(&commitment.transaction_count.into()) {
             return None;
         }
-        self.active_blocks.insert((height, payload_id));
+        self.active_blocks.insert((height, block.hash()));
         let segments = vec![Segment::default(); (commitment.transaction_count as usize).div_ceil(SEGMENT_LENGTH)];
         let create_state = || PayloadState { height, commitment, segments, ..PayloadState::default() };
-        let state = self.states.entry(payload_id).or_insert_with(create_state);
-        if state.owners.is_empty() || hash != payload_id {
-            state.owners.retain(|other| ![hash, payload_id].contains(other));
-            state.owners.push(hash);
-        }
-        Some(state)
+        Some(self.states.entry(block.hash()).or_insert_with(create_state))
     }
 
     /// `children` are the peers that this node is the fastest to reach from the leader, if it knows them.
-    pub fn announce_payload(&mut self, context: &Context, owner: PayloadOwner, children: Option<SlotSet>) {
-        if let Some(state) = self.activate_block(owner) {
+    pub fn announce_block(&mut self, context: &Context, block: &Block, children: Option<SlotSet>) {
+        if let Some(state) = self.activate_block(block) {
             state.subscribers = context.get_slots();
             if state.commitment.transaction_count > MAX_FLOODED_KEYS && !context.is_bandwidth_limited() {
                 state.key_children = state.key_children.or(children);
@@ -137,15 +128,10 @@ impl PayloadRelay {
         }
     }
 
-    pub fn publish_payload(&mut self, context: &mut Context, owner: PayloadOwner, payload: Payload) {
-        if let Some(state) = self.activate_block(owner)
+    pub fn publish_payload(&mut self, context: &Context, block: &Block, payload: Payload) {
+        if let Some(state) = self.activate_block(block)
             && !matches!(state.content, Content::Complete(_))
         {
-            if matches!(state.content, Content::Fetching(_)) {
-                for &block in state.owners.iter().filter(|hash| **hash != owner.hash) {
-                    context.deliver_event(Event::PayloadComplete { block, payload: payload.clone() });
-                }
-            }
             state.byte_count = payload.iter().map(Transaction::compute_charged_length).sum();
             state.uncached_count = payload.len();
             if state.manifest.is_none() {
@@ -155,17 +141,17 @@ impl PayloadRelay {
         }
     }
 
-    pub fn fetch_payload(&mut self, context: &mut Context, owner: PayloadOwner, source: Option<PeerId>) {
-        let (hash, commitment) = (owner.payload_id, owner.commitment);
+    pub fn fetch_payload(&mut self, context: &mut Context, block: &Block, source: Option<PeerId>) {
+        let (hash, commitment) = (block.hash(), block.header().payload);
         if (commitment.transaction_count, commitment.transactions_root) == (0, Hash::ZERO) {
-            return context.deliver_event(Event::PayloadComplete { block: owner.hash, payload: Payload::default() });
+            return context.deliver_event(Event::PayloadComplete { block: hash, payload: Payload::default() });
         }
         let mut offers = Vec::new();
         for slot in context.get_slots().iter() {
             offers.extend(self.offers[slot].extract_if(.., |offer| offer.block == hash).map(|offer| (slot, offer)));
         }
         offers.sort_by_key(|(_, offer)| offer.arrival_time);
-        let Some(state) = self.activate_block(owner) else { return };
+        let Some(state) = self.activate_block(block) else { return };
         match &state.content {
             Content::Absent => {
                 let source = source.and_then(|peer| context.find_slot(peer));
@@ -173,7 +159,7 @@ impl PayloadRelay {
             }
             Content::Fetching(_) => {}
             Content::Complete(payload) => {
-                context.deliver_event(Event::PayloadComplete { block: owner.hash, payload: payload.clone() });
+                context.deliver_event(Event::PayloadComplete { block: hash, payload: payload.clone() });
             }
         }
         for (slot, offer) in offers {
@@ -182,10 +168,7 @@ impl PayloadRelay {
     }
 
     pub fn remove_block(&mut self, hash: &Hash) {
-        self.states.retain(|_, state| {
-            state.owners.retain(|owner| owner != hash);
-            !state.owners.is_empty()
-        });
+        self.states.remove(hash);
     }
 
     /// Ends the fetches up to `final_height`, and evicts the payloads below `retained_height` or beyond
@@ -312,9 +295,7 @@ impl PayloadRelay {
                 if let Some(payload) = assembly.take_payload() {
                     state.byte_count = assembly.charged_bytes;
                     fetch.log_completion(context.now);
-                    for &block in &state.owners {
-                        context.deliver_event(Event::PayloadComplete { block, payload: payload.clone() });
-                    }
+                    context.deliver_event(Event::PayloadComplete { block, payload: payload.clone() });
                     (state.content, state.informed_slots) = (Content::Complete(payload), SlotSet::default());
                 }
             }

@@ -49,7 +49,6 @@ pub const STREAMS: [Stream; 5] = [
 pub enum Frame {
     Control(ControlFrame),
     Block(BlockFrame),
-    /// With [the payload's id](nilvara_types::BlockHeader::compute_payload_id).
     Payload(Hash, PayloadFrame),
     Transactions(Batch<Transaction>),
     Sync(SyncFrame),
@@ -184,9 +183,7 @@ impl Frame {
             Self::Block(BlockFrame::CompactBlock(block)) => block.compute_cost(),
             Self::Block(BlockFrame::Message(message)) => match &**message {
                 ConsensusMessage::Recovery(message) => 300 + 30 * message.count_signatures(),
-                ConsensusMessage::Block(_) | ConsensusMessage::Certificate(_) | ConsensusMessage::PayloadNotice(_) => {
-                    300
-                }
+                ConsensusMessage::Block(_) | ConsensusMessage::Certificate(_) => 300,
                 _ => 0,
             },
             Self::Block(_) => 300,

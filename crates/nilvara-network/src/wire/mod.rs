@@ -42,8 +42,7 @@
 //! A **reference** is a `u16` index into a table of that link and direction. If its top bit is set, the value follows and replaces the entry.
 //! The tables hold 4,096 miners, 64 parents and 64 statements.
 //!
-//! A transaction's **short id** in `Keys` is the top 40 bits of `salt × fingerprint` modulo 2^128. `fingerprint` is the last 16 bytes of its witness hash, and `salt` those of the payload id with the lowest bit set.
-//! A **payload id** is the block's hash. From block version 5 on, it is the hash of the fields that a `PayloadNotice` has too.
+//! A transaction's **short id** in `Keys` is the top 40 bits of `salt × fingerprint` modulo 2^128. `fingerprint` is the last 16 bytes of its witness hash, and `salt` those of the block hash with the lowest bit set.
 //!
 //! Chunks carry a block's resolutions as outlines, and sync carries their full form.
 //!

@@ -354,52 +354,6 @@ fn mutated_frames_cause_no_panic_and_no_wrong_payload() {
 }
 
 #[test]
-fn a_block_continues_the_download_of_its_announced_payload() {
-    // The block follows during the download, or after it.
-    for (notice_lead, expected_early_count) in [(Duration::ZERO, 0), (3 * SECOND, 1)] {
-        let mut simulation = connect_nodes(NetworkConfig::default(), 2);
-        let transactions = Arc::new(create_transactions(0..2_000));
-        let block = create_block(1, BlockBody::default(), &transactions);
-        let payload = nilvara_types::PayloadDescription::from_header(block.header());
-        let notice = nilvara_types::PayloadNotice { payload, signature: Signature([0; 64]) };
-        let source = simulation.nodes[1].protocol.list_peers()[0].id;
-        let command = Command::PublishEarlyPayload { payload, transactions: transactions.clone() };
-        simulation.nodes[0].protocol.handle_command(command);
-        simulation.nodes[1].protocol.handle_command(Command::FetchEarlyPayload { payload, source });
-        broadcast_message(&mut simulation, 0, ConsensusMessage::PayloadNotice(notice.into()));
-        let mut events = trace_run(&mut simulation, notice_lead + Duration::from_millis(1)).events.remove(1);
-        simulation.nodes[1].protocol.handle_command(Command::FetchPayload { block: block.clone(), source: None });
-        // The end of the notice must not end the download of the block.
-        simulation.nodes[1].protocol.handle_command(Command::DiscardBlocks(vec![payload.compute_id()]));
-        events.extend(trace_run(&mut simulation, 3 * SECOND).events.remove(1));
-        let count_completions = |hash: Hash| {
-            let is_match = |event: &&Event| matches!(event, Event::PayloadComplete { block, payload } if *block == hash && *payload == transactions);
-            events.iter().filter(is_match).count()
-        };
-        assert_eq!([payload.compute_id(), block.hash()].map(count_completions), [expected_early_count, 1]);
-        assert_eq!(count_received_transactions(&simulation), transactions.len());
-    }
-}
-
-#[test]
-fn a_payload_that_two_blocks_share_reaches_the_one_that_remains() {
-    let mut protocol = nilvara_network::Protocol::new(&NetworkConfig::default(), 1 << 20, [0; 32], 0);
-    let payload = Arc::new(create_transactions(0..2));
-    let [first, second, third] = [0, 1, 2]
-        .map(|nonce| create_block(1, BlockBody { votes: vec![create_vote(nonce)], ..BlockBody::default() }, &payload));
-    for block in [first.clone(), second.clone()] {
-        protocol.handle_command(Command::FetchPayload { block, source: None });
-    }
-    protocol.handle_command(Command::DiscardBlocks(vec![first.hash()]));
-    protocol.handle_command(Command::PublishPayload { block: third, payload });
-    let list_completed = |action| match action {
-        Action::Deliver(Event::PayloadComplete { block, .. }, _) => Some(block),
-        _ => None,
-    };
-    assert_eq!(Vec::from_iter(protocol.take_actions().into_iter().filter_map(list_completed)), [second.hash()]);
-}
-
-#[test]
 fn neighbors_exchange_the_verified_transactions_of_a_chunk_that_neither_has_completed() {
     for is_published in [true, false] {
         // Nodes 0, 4 and 8 share a region.

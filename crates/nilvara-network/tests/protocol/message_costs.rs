@@ -29,10 +29,7 @@ fn get_kind_index(frame: &Frame) -> usize {
         },
         Frame::Block(frame) => match frame {
             BlockFrame::Message(message) => match **message {
-                ConsensusMessage::Vote(_)
-                | ConsensusMessage::Attestation(_)
-                | ConsensusMessage::ReportRequest(_)
-                | ConsensusMessage::PayloadNotice(_) => 7,
+                ConsensusMessage::Vote(_) | ConsensusMessage::Attestation(_) | ConsensusMessage::ReportRequest(_) => 7,
                 ConsensusMessage::Block(_) => 8,
                 ConsensusMessage::Certificate(_) => 9,
                 ConsensusMessage::Heartbeat(_) => 10,

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 const MAX_BLOCK_COUNT: usize = 256;
 const MAX_DELAYED_FRAME_COUNT: usize = 1024;
 
-/// Returns the id of the payload whose first chunk `frame` is.
+/// Returns the block of whose payload `frame` is the first chunk.
 pub(crate) fn find_first_chunk_block(frame: &Frame) -> Option<Hash> {
     match frame {
         Frame::Payload(block, PayloadFrame::Chunk { first_index: 0, .. }) => Some(*block),
@@ -22,7 +22,7 @@ pub(crate) fn find_first_chunk_block(frame: &Frame) -> Option<Hash> {
     }
 }
 
-/// The delay of the first chunk, by payload id. `Duration::MAX` withholds the chunk permanently. Clones share the table.
+/// The delay of the first chunk, by block hash. `Duration::MAX` withholds the chunk permanently. Clones share the table.
 #[derive(Clone, Default)]
 pub struct ChunkDelays(Arc<Mutex<VecDeque<(Hash, Duration)>>>);
 

@@ -32,10 +32,7 @@ impl DelayChooser {
             (DelayPolicy::AcrossHalves, _) => {
                 return is_in_first_half(delivery.sender.0) != is_in_first_half(delivery.recipient.0);
             }
-            (DelayPolicy::All, _)
-            | (_, ConsensusMessage::Block(_) | ConsensusMessage::Progress(_) | ConsensusMessage::PayloadNotice(_)) => {
-                return true;
-            }
+            (DelayPolicy::All, _) | (_, ConsensusMessage::Block(_) | ConsensusMessage::Progress(_)) => return true,
             (_, ConsensusMessage::Vote(vote)) => {
                 participant.tree().find_block(&vote.parent()).map_or(0, |parent| parent.height())
             }

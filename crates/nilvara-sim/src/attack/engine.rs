@@ -90,15 +90,6 @@ pub trait Strategy: Send {
     /// Called with the heartbeat that an honest node in the attacker's position would send.
     fn observe_heartbeat(&mut self, _participant: &mut Participant, _heartbeat: &Heartbeat) {}
 
-    /// Called with the answer to an [`Effect::ExpectProposal`] of the strategy.
-    fn observe_early_payload(
-        &mut self,
-        _participant: &mut Participant,
-        _parent: Hash,
-        _commitment: nilvara_types::PayloadCommitment,
-    ) {
-    }
-
     /// Called only by the simulator.
     fn observe_conditions(&mut self, _now: Now, _conditions: &Conditions) {}
 
@@ -183,7 +174,6 @@ impl AttackEngine {
                 | Effect::Send { .. }
                 | Effect::Mine(_)
                 | Effect::ExpectProposal { .. }
-                | Effect::CheckEarlyPayload { .. }
                 | Effect::CheckOmissions { .. }
                 | Effect::BuildPayload(_)
                 | Effect::Penalize { .. }
@@ -271,9 +261,6 @@ impl Engine for AttackEngine {
             Input::VoteMined(vote, _) => return participant.record_vote(*vote),
             Input::PayloadBuilt { request_id, commitment } => {
                 return self.proposals.sign_block(participant, *request_id, *commitment);
-            }
-            Input::EarlyPayloadBuilt { parent, commitment } => {
-                return self.strategy.observe_early_payload(participant, *parent, *commitment);
             }
             Input::PeerConnected(peer) => drop(participant.peer_tips.insert(*peer, Hash::ZERO)),
             Input::PeerDisconnected(peer) => drop(participant.peer_tips.remove(peer)),

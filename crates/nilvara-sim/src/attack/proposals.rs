@@ -139,8 +139,8 @@ impl Proposals {
         let Some((plan, draft)) = self.drafts.remove(&request_id) else { return };
         let block = Arc::new(draft.sign_block(&*participant.keyrings[&plan.key], commitment));
         match plan.withholding {
-            Withholding::Chunk => self.chunk_delays.set_delay(block.header().compute_payload_id(), Duration::MAX),
-            Withholding::LateChunk(delay) => self.chunk_delays.set_delay(block.header().compute_payload_id(), delay),
+            Withholding::Chunk => self.chunk_delays.set_delay(block.hash(), Duration::MAX),
+            Withholding::LateChunk(delay) => self.chunk_delays.set_delay(block.hash(), delay),
             Withholding::Nothing | Withholding::Payload => {}
         }
         if plan.withholding != Withholding::Payload {
@@ -154,10 +154,8 @@ impl Proposals {
         self.proposals.iter().find(|proposal| proposal.block.hash() == *hash).map(|proposal| proposal.plan.withholding)
     }
 
-    /// `hash` is that of a block, or the id of its payload.
     pub fn get_chunk_delay(&self, hash: &Hash) -> Duration {
-        let block = self.proposals.iter().map(|proposal| &proposal.block).find(|block| block.hash() == *hash);
-        self.chunk_delays.get_delay(&block.map_or(*hash, |block| block.header().compute_payload_id()))
+        self.chunk_delays.get_delay(hash)
     }
 
     pub fn remove_blocks(&mut self, hashes: &[Hash]) {

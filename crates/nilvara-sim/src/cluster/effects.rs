@@ -36,14 +36,7 @@ impl Cluster {
         let is_honest = self.is_honest(index);
         match effect {
             Effect::Mine(job) => self.get_process(index).job = job,
-            Effect::ExpectProposal { is_announced: false, .. } => {}
-            Effect::ExpectProposal { parent, height, content, .. } => {
-                self.build_early_payload(index, parent, height, content)
-            }
-            Effect::CheckEarlyPayload { payload, source: None } => self.publish_early_payload(index, payload),
-            Effect::CheckEarlyPayload { payload, .. } => {
-                self.get_process(index).announced_payload = Some((payload.compute_id(), false))
-            }
+            Effect::ExpectProposal { .. } => {}
             Effect::BuildPayload(request) => self.build_payload(index, &request),
             Effect::BlockProposed { block, .. } => self.publish_payload(index, block),
             Effect::CheckPayload { block, .. } => self.check_payload(index, block),

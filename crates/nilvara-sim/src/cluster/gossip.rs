@@ -33,7 +33,6 @@ fn get_message_key(message: &ConsensusMessage) -> Option<MessageKey> {
         ConsensusMessage::Attestation(attestation) => MessageKey::Signature(attestation.signature),
         ConsensusMessage::ReportRequest(request) => MessageKey::Signature(request.signature),
         ConsensusMessage::Heartbeat(heartbeat) => MessageKey::Signature(heartbeat.signature),
-        ConsensusMessage::PayloadNotice(notice) => MessageKey::Signature(notice.signature),
         ConsensusMessage::Certificate(certificate) => MessageKey::Certificate(certificate.statement),
         ConsensusMessage::Progress(_) | ConsensusMessage::Recovery(_) | ConsensusMessage::Echo(..) => return None,
     })
@@ -65,8 +64,6 @@ impl Cluster {
             Command::RequestBlock { hash, peer } => self.request_block(index, &hash, peer),
             Command::FetchPayload { block, .. } => self.fetch_payload(index, block.hash()),
             Command::PublishPayload { block, .. } => self.release_payload(block.hash()),
-            Command::FetchEarlyPayload { payload, .. } => self.fetch_payload(index, payload.compute_id()),
-            Command::PublishEarlyPayload { payload, .. } => self.release_payload(payload.compute_id()),
             Command::Prune { final_height } => {
                 self.get_process(index)
                     .served_blocks

@@ -80,10 +80,6 @@ pub(super) struct Process {
     pub stack: Option<Box<PeerStack>>,
     /// The blocks whose payload check has not ended.
     pub unchecked_blocks: HashMap<Hash, Arc<Block>>,
-    /// The parent, the time and the commitment of the own payload that was built for a notice.
-    pub early_payload: Option<(Hash, Duration, nilvara_types::PayloadCommitment)>,
-    /// The id of the payload that another leader has announced last, and whether its check has ended.
-    pub announced_payload: Option<(Hash, bool)>,
     pub mempool: Mempool,
     /// In the message model, the blocks that peers can request.
     pub served_blocks: HashMap<Hash, Arc<Block>>,

@@ -2,9 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use nilvara_consensus::{Input, PayloadContent, PayloadRequest, PayloadVerdict};
+use nilvara_consensus::{Input, PayloadRequest, PayloadVerdict};
 use nilvara_network::Command;
-use nilvara_types::{BLOCK_VERSION, Block, Hash, PayloadCommitment, PayloadDescription};
+use nilvara_types::{Block, Hash};
 use rand::RngExt;
 
 use super::{Cluster, LocalEvent};
@@ -12,48 +12,14 @@ use crate::{DelayMode, workload::LEDGER_MANIFEST};
 
 impl Cluster {
     pub(super) fn build_payload(&mut self, index: usize, request: &PayloadRequest) {
-        let min_time = self.now.saturating_sub(self.options.get_delay_bound());
-        let early_payload = self.get_process(index).early_payload.filter(|(parent, time, _)| {
-            *parent == request.parent && *time > min_time && matches!(request.content, PayloadContent::Mempool { .. })
-        });
-        let (commitment, build_time) = match early_payload {
-            Some((_, time, commitment)) => (commitment, time.saturating_sub(self.now)),
-            None => self.select_payload(index, request),
-        };
-        let transfer_count = commitment.transaction_count * u32::from(early_payload.is_none());
-        let input = Input::PayloadBuilt { request_id: request.request_id, commitment };
-        self.schedule_ledger_task(index, self.now + build_time, transfer_count, LocalEvent::Input(input));
-    }
-
-    pub(super) fn build_early_payload(&mut self, index: usize, parent: Hash, height: u64, content: PayloadContent) {
-        let (fee_change, rewarded_miners) = Default::default();
-        let (request_id, version, timestamp_ms) = (0, BLOCK_VERSION, 0);
-        let request =
-            PayloadRequest { request_id, parent, height, version, timestamp_ms, fee_change, rewarded_miners, content };
-        let (commitment, build_time) = self.select_payload(index, &request);
-        if commitment.transaction_count > 0 {
-            self.get_process(index).early_payload = Some((parent, self.now + build_time, commitment));
-            let event = LocalEvent::Input(Input::EarlyPayloadBuilt { parent, commitment });
-            self.schedule_ledger_task(index, self.now + build_time, commitment.transaction_count, event);
-        }
-    }
-
-    pub(super) fn publish_early_payload(&mut self, index: usize, payload: PayloadDescription) {
-        let early_payload = self.get_process(index).early_payload;
-        let Some((.., commitment)) = early_payload.filter(|entry| entry.0 == payload.parent) else { return };
-        self.workload.bind_payload_id(payload.compute_id(), &commitment);
-        let transactions = self.workload.list_transactions(&payload.compute_id());
-        self.execute_command(index, Command::PublishEarlyPayload { payload, transactions });
-    }
-
-    /// Returns the commitment, and the time that the build takes.
-    fn select_payload(&mut self, index: usize, request: &PayloadRequest) -> (PayloadCommitment, Duration) {
         let mempool = &self.nodes[index].process.as_ref().expect("the node is running").mempool;
         let mut commitment = self.workload.build_payload(self.now, index, mempool, request);
         commitment.state_root =
             self.options.parameters.is_snapshot_height(request.height).then(|| LEDGER_MANIFEST.compute_root());
         let payload = self.workload.get_payload(&commitment.rejections_hash);
-        (commitment, if self.is_honest(index) { payload.compute_check_time() } else { Duration::ZERO })
+        let build_time = if self.is_honest(index) { payload.compute_check_time() } else { Duration::ZERO };
+        let input = Input::PayloadBuilt { request_id: request.request_id, commitment };
+        self.schedule_ledger_task(index, self.now + build_time, commitment.transaction_count, LocalEvent::Input(input));
     }
 
     /// Schedules `event` for `time`, or after a ledger task that is queued then if the node has a `transfer_time`.
@@ -95,9 +61,7 @@ impl Cluster {
 
     pub(super) fn check_payload(&mut self, index: usize, block: Arc<Block>) {
         self.get_process(index).unchecked_blocks.insert(block.hash(), block.clone());
-        if self.get_process(index).announced_payload == Some((block.header().compute_payload_id(), true)) {
-            self.schedule_event(index, Duration::ZERO, LocalEvent::PayloadChecked(block.hash()));
-        } else if self.nodes[index].disk.tentative_blocks.contains_key(&(block.height(), block.hash())) {
+        if self.nodes[index].disk.tentative_blocks.contains_key(&(block.height(), block.hash())) {
             let checked_at = self.now + self.workload.get_payload(&block.hash()).compute_check_time();
             self.schedule_verdict(index, block.hash(), checked_at);
             self.publish_payload(index, block);
@@ -156,16 +120,7 @@ impl Cluster {
 
     /// Reports the payload valid, or waits for that of the parent.
     pub(super) fn report_verdict(&mut self, index: usize, hash: Hash) {
-        let process = self.get_process(index);
-        if process.announced_payload == Some((hash, false)) {
-            process.announced_payload = Some((hash, true));
-            let block = process.unchecked_blocks.values().find(|block| block.header().compute_payload_id() == hash);
-            return match block.map(|block| block.hash()) {
-                Some(block) => self.report_verdict(index, block),
-                None => self.handle_input(index, Input::EarlyPayloadChecked(hash)),
-            };
-        }
-        let unchecked_blocks = &mut process.unchecked_blocks;
+        let unchecked_blocks = &mut self.get_process(index).unchecked_blocks;
         if unchecked_blocks.get(&hash).is_some_and(|block| unchecked_blocks.contains_key(&block.parent())) {
             self.schedule_event(index, self.options.tick, LocalEvent::PayloadChecked(hash));
         } else if unchecked_blocks.remove(&hash).is_some() {

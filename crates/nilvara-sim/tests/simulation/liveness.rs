@@ -314,12 +314,3 @@ fn an_attacker_that_proposes_late_on_slow_links_stalls_for_at_most_15_seconds() 
         assert!(seconds <= 15.0, "known issue: a stall of {seconds} s with seed {seed}");
     }
 }
-
-#[test]
-fn decoy_notices_of_unseen_transfers_gain_no_weight_and_cause_no_long_wait() {
-    let options = create_options(LivenessAttack::DecoyNotices, 16, 180, &["1s load 1000"]);
-    let report = run_within_limits(&SimulationOptions { delay_mode: DelayMode::Ordinary, ..options });
-    assert!(["decoy_notices", "cold_blocks"].iter().all(|name| report.attacker_counters[name] >= 5), "{report:?}");
-    assert!(report.attacker_weight_share.to_ratio() <= 0.27, "{report:?}");
-    assert!(report.longest_censorship_seconds <= 10.0, "{report:?}");
-}

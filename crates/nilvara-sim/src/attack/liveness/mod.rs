@@ -2,7 +2,6 @@
 
 mod block_flood;
 mod blocks;
-mod decoy_notices;
 mod incumbent;
 mod key_placement;
 mod leader_suppression;
@@ -47,7 +46,6 @@ pub enum LivenessAttack {
     DelayingIncumbent,
     CensoringIncumbent,
     VoteOmittingIncumbent,
-    DecoyNotices,
 }
 
 impl LivenessAttack {
@@ -79,7 +77,6 @@ impl LivenessAttack {
             Self::DelayingIncumbent => Box::new(Incumbent::new(Abuse::Delay)),
             Self::CensoringIncumbent => Box::new(Incumbent::new(Abuse::Censorship)),
             Self::VoteOmittingIncumbent => Box::new(Incumbent::new(Abuse::VoteOmission)),
-            Self::DecoyNotices => Box::new(decoy_notices::DecoyNotices::new()),
             Self::BlockFlood => Box::<block_flood::BlockFlood>::default(),
             Self::ExpiryCancellation => Box::<vote_expiry::ExpiryCancellation>::default(),
             Self::VoteOmission => Box::<vote_expiry::VoteOmission>::default(),
