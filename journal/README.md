@@ -149,6 +149,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 
 - [Reaching the target on 800 nodes](800-nodes.md)
 - [Where the time goes](time-breakdown.md)
+- [The burst in which a region fails](burst-latency.md)
 - [Client failover](client-failover.md)
 - [Measurements of earlier builds](earlier-performance.md)
 - [Baseline](baseline.md)

@@ -41,7 +41,7 @@ We did not separate the placement's gain from the rule's in these runs. The plac
 The load machine has no delay to any node, so a real client adds up to two round trips to its next node's region.
 An earlier pair, with 7.29 and 4.05 s, is left out because the script stopped the devnet before the last outcomes.
 
-On 800 nodes, the minute of the power loss went from 8.5 to [6.1 s](time-breakdown.md#the-current-table-b89b1c64), in one run each, with other VMs and other changes.
+On 800 nodes, the minute of the power loss went from 8.5 to [6.1 s](time-breakdown.md#the-third-table-b89b1c64), in one run each, with other VMs and other changes.
 
 The SDKs themselves: eight real nodes on a shared VM at a load average of 110 to 165. One client with three nodes pays 300/s for 8 s, and its current node is paused after 4 s. Rust runs inside `nilvara gateway`. The builds alternate, and p50 is 2.3 s throughout.
 

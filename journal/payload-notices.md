@@ -1,6 +1,6 @@
 # Announcing a payload before its block
 
-**This design was removed,** because it showed no gain on real nodes. Only the rewards that create an account remain.
+**This design was removed,** because it showed no gain on real nodes, [800 included](burst-latency.md#800-nodes). Only the rewards that create an account remain.
 
 ## Problem
 

@@ -31,7 +31,65 @@ which needs those of three regions. The default level then waits for the age of 
 
 Cores, links and disks add nothing to that. A burst needs half a core at the 17 µs per payment of `9d47542`, and an uncontended fsync takes under 1 ms on these disks.
 
-## The current table: `b89b1c64`
+## The current table: `956547bf`
+
+One run of 180 s, with [payload notices](payload-notices.md) switched off, as they have since been removed. The VMs had AVX-512 IFMA. The region was cut off 1 to 3 s into the second burst, and again in the third.
+The history of 2,104,240 transactions had no violation, and nothing stayed pending. [Another entry](burst-latency.md) has the other runs. Times are in milliseconds unless marked.
+
+| | Steady, 5 to 27 s | A burst, 27 to 42 s | The region is down, 88 to 108 s | Again, 148 to 168 s |
+|---|---|---|---|---|
+| Limit, s | 2.15 to 2.29 | The same | 2.31 | 2.31 |
+| **p99 of that minute, s** | | **3.36** | **4.12** | **5.15** |
+| *Payments, at the sender's node* | *Median / slowest 1%* | | | |
+| Client to node | 37 / 43 | 42 / 127 | 59 / 204 | 56 / 125 |
+| Admission | 4 / 52 | 9 / 45 | 13 / 59 | 11 / 97 |
+| Transaction spread to the leader | 135 / 196 | 149 / 173 | 203 / 231 | 213 / 554 |
+| Wait for a proposal | 204 / 335 | 241 / 507 | 351 / 643 | 368 / 559 |
+| Build | 13 / 16 | 13 / 5 | 20 / 83 | 18 / 114 |
+| Block spread: header | 124 / 128 | 124 / 168 | 180 / 227 | 180 / 465 |
+| Block spread: payload | 16 / 30 | 42 / 80 | 56 / 99 | 46 / 400 |
+| Signatures that gossip has not verified | 0 / 1 | 0 / 6 | 0 / 1 | 0 / 137 |
+| Execution, with its queue | 8 / 18 | 26 / 58 | 40 / 117 | 39 / 231 |
+| fsync of the prepare | 5 / 62 | 9 / 42 | 14 / 19 | 13 / 1 |
+| Prepare quorum | 185 / 161 | 214 / 146 | 276 / 206 | 293 / 47 |
+| fsync of the commit | 4 / 40 | 6 / 35 | 11 / 57 | 8 / 7 |
+| Commit quorum | 169 / 129 | 190 / 230 | 294 / 284 | 286 / 76 |
+| Votes | 697 / 772 | 667 / 756 | 1,190 / 1,433 | 1,190 / 1,314 |
+| Age wait | 1,116 / 1,067 | 1,138 / 981 | 498 / 348 | 516 / 672 |
+| fsync of the final block | 2 / 129 | 6 / 30 | 9 / 97 | 8 / 129 |
+| Applying it to the state | 0 / 58 | 14 / 122 | 31 / 194 | 26 / 487 |
+| Answer | 0 / 10 | 0 / 23 | 0 / 106 | 0 / 414 |
+| Submission to final | 2,785 / 3,246 | 2,940 / 3,539 | 3,329 / 4,411 | 3,334 / 5,829 |
+| *Nodes, since the median block's proposal* | *50% / 90% / last* | | | |
+| Transaction spread, since the first admission | 161 / 236 / 632 | 180 / 270 / 1,079 | 219 / 315 / 795 | 205 / 308 / 1,593 |
+| Block spread: header | 145 / 189 / 415 | 143 / 203 / 525 | 152 / 210 / 425 | 163 / 234 / 913 |
+| Block spread: payload | 169 / 224 / 570 | 186 / 245 / 1,186 | 187 / 267 / 651 | 191 / 269 / 3,015 |
+| Execution, with its queue | 178 / 239 / 668 | 206 / 268 / 1,422 | 208 / 295 / 926 | 208 / 294 / 4,035 |
+| fsync of the prepare, if signed | 186 / 261 / 986 | 216 / 292 / 1,158 | 223 / 334 / 1,013 | 225 / 322 / 1,962 |
+| Prepare quorum | 348 / 405 / 805 | 387 / 451 / 1,427 | 501 / 563 / 971 | 496 / 553 / 4,035 |
+| Commit quorum | 530 / 568 / 864 | 585 / 618 / 1,427 | 806 / 853 / 1,210 | 756 / 817 / 4,035 |
+| Votes | 1,223 / 1,360 / 2,276 | 1,301 / 1,442 / 3,001 | 1,931 / 2,133 / 2,735 | 1,925 / 2,073 / 7,105 |
+| Age wait | 2,350 / 2,406 / 2,794 | 2,387 / 2,452 / 3,854 | 2,502 / 2,565 / 2,967 | 2,497 / 2,554 / 7,537 |
+| Applying it to the state | 2,373 / 2,435 / 3,123 | 2,415 / 2,495 / 4,292 | 2,539 / 2,626 / 3,345 | 2,521 / 2,590 / 8,365 |
+| *Shares of the mean payment's time* | | | | |
+| Computing, or queued for it | 2% | 3% | 5% | 6% |
+| Sending and spreading | 12% | 13% | 16% | 16% |
+| Disk | 1% | 1% | 2% | 2% |
+| Waiting for a proposal / quorums / votes / the age | 8 / 13 / 25 / 40% | 9 / 13 / 23 / 38% | 11 / 16 / 36 / 15% | 12 / 16 / 34 / 14% |
+| *Nodes by their time to the prepare quorum* | *First 90% / last 10%* | | | |
+| Cores running | 0.43 / 0.45 | 0.59 / 0.63 | 0.49 / 0.51 | 0.54 / 0.59 |
+| Of which the network thread | 0.19 / 0.18 | 0.25 / 0.23 | 0.22 / 0.20 | 0.23 / 0.22 |
+| Threads waiting for a core | 0.25 / 0.77 | 0.52 / 1.82 | 0.46 / 1.74 | 0.50 / 1.91 |
+| Idle share of their VM | 0.54 / 0.44 | 0.44 / 0.26 | 0.47 / 0.26 | 0.45 / 0.22 |
+| Steal time, as a share | 0.09 / 0.20 | 0.10 / 0.31 | 0.14 / 0.38 | 0.13 / 0.40 |
+
+The last nodes do as much work as the others, on VMs with three times the steal time. What remains:
+
+1. **Heights of 0.64 to 0.9 s in a burst with the region down,** against 0.45 s with all regions. The quorum needs 89% of the survivors, and the VM at that percentile loses 33 to 42% of its time to steal. A payment waits for up to two heights.
+2. **Clients of the slowest VMs.** In the third minute, 10 of the 18 slowest samples went through two nodes with 55 and 60% steal time. Such a node is late at every step, and the age counts from its own prepare certificate.
+3. **Single nodes whose storage thread stalls.** Nine of the 36 slowest samples of the last two minutes waited 1.6 to 4.4 s for the fsync of a final block, outside any burst, on three nodes. One was a large broker's. We have not found whether the disk or the node causes that.
+
+## The third table: `b89b1c64`
 
 One run of 120 s, on VMs with AVX-512 IFMA and more steal time than those of the second table. The region was cut off 1 to 2 s into the burst. The history of 1,402,816 transactions had no violation, and nothing stayed pending. Times are in milliseconds unless marked.
 
@@ -79,9 +137,9 @@ Failover is no longer the cause: the slowest payments reach a node after 0.4 s i
 
 1. **Heights of 1.2 to 1.7 s while the burst lasts,** with 26,000 to 45,000 payments each, against 0.7 s afterwards. The quorum then needs 534 of 600 signers, which is nearly all but the slowest tenth. Spread, execution and the prepare's fsync take 0.7 to 0.95 s of such a height.
 2. **A busy broker's payments miss a block.** 16 of the 22 slowest samples of that minute went through one node. Transaction spread takes 0.9 s for the slowest, who then wait 1.1 s for a proposal.
-3. **The votes.** With three quarters of the hash rate they outlast the age for large blocks, so the slowest payments have no age wait.
+3. **The votes** appear to outlast the age for large blocks, but do not: the slowest 1% spend 2,001 ms after their prepare certificate, which is the age. The bound was first evaluated then.
 
-That is also why `vote_bound` did not help with the region down. Its run had a p50 of 2.28 s, and p99s of 4.28 and 7.36 s. We have no table of that run, and one run each cannot say whether 7.4 against 6.1 s is chance.
+The run at `vote_bound` had a p50 of 2.28 s, and p99s of 4.28 and 7.36 s. We have no table of that run, and one run each cannot say whether 7.4 against 6.1 s is chance.
 
 ### An attacker, and a recovery
 
