@@ -10,7 +10,7 @@ All runs use real processes and [the method of the time breakdown](time-breakdow
 
 ## 128 nodes
 
-The first profile, at 30,000/s, showed 44 µs per payment. Page faults took 8% of that, and nearly half of the verifier's time went to reading state records, because 4 million accounts exceeded the limit for loading the state.
+The first profile, at 30,000/s, showed 44 µs per payment. Page faults took 6 to 8% of that, and nearly half of the verifier's time went to reading state records, because 4 million accounts exceeded the limit for loading the state.
 The slowest payments lost 1.4 s before they reached the leader. So the work went to [admission](concurrent-admission.md), [gossip](burst-gossip.md), [the transport](packet-loss.md), [the state](flat-records.md), [the log](staged-payloads.md), [priorities](thread-priorities.md) and [leaders](late-blocks.md#turns-in-a-burst). Those entries have each change's own gain.
 
 | Build, one run each | Load | p99 | Cores | Remark |
@@ -19,7 +19,7 @@ The slowest payments lost 1.4 s before they reached the leader. So the work went
 | `ff375e8b` | The same | 6.19 | 0.44 | Both alternating leaders were lost, and their substitute's block was empty |
 | The same, without huge pages | The same, another seed | 4.88 | 0.50 | |
 | `ff375e8b` | 180 s: no fault, a power loss, another | 3.46, 3.65, 4.58 | 0.41 | In the last minute, `load` fell 1.4 s behind its schedule |
-| `e14a00d0`, other VMs without IFMA | Four bursts of 30 s, each with a region cut off | 3.88, 3.70, 3.74, 3.59 | 0.59 | |
+| `e14a00d0`, other VMs without IFMA | A burst every 30 s, each with a region cut off | 3.88, 3.70, 3.74, 3.59 | 0.59 | |
 | The same with nine outbound peers | The same | 3.92, 3.48, 3.84, 3.39 | 0.62 | Not adopted: 45% more packets |
 
 The second row was the lesson: 30% less CPU time and a worse p99, because one dead leader outweighs every gain in execution. These histories passed their check.
@@ -52,6 +52,6 @@ In the simulator they gained beside attackers, so the row of `combined` may be o
 | 4.0 s with a power loss | 4.1 to 5.2 s | [Slow VMs in the quorum, and their own clients](time-breakdown.md#the-current-table-956547bf) |
 | 3.3 s without a fault | 3.4 and 3.8 s | The steady load's slowest 1% already take 3.25 s. A block needs 0.35 s for its certificate and a height 0.41 s, of which under 0.05 s is computation |
 | 6 s beside `combined` | 5.6 and 6.4 s | [One drawn turn](late-blocks.md#what-stands-in-the-way-of-6-s) costs 1.6 s and a contested height |
-| 2.5 s at `vote_bound` | 3.4 s | The median payment needs 1.3 s for its certificate with the region down, and the commits and votes another 1.3 s. [The computed floor](vote-bound-latency.md) is 2.3 s |
+| 2.5 s at `vote_bound` | 3.4 s | The median payment needs 1.1 s for its certificate with the region down, and the commits and votes another 1.3 s. [The computed floor](vote-bound-latency.md) is 2.3 s |
 
 A lead: in the run with notices, a node with 7% of the payments and no steal time took 0.7 s to receive them, 0.4 s to admit them and 0.5 s to get them to the leader. The next run with that seed did not repeat it.

@@ -6,4 +6,4 @@ Fixed.
 - **Cause.** That fix left an unfinished day's rewards out of the closing balance.
 - **Fix.** The deferral is deleted, so every statement has the ledger's balances.
 - **Cost.** Overlapping statements of an unfinished day count its rewards twice again.
-- **Test.** `overlapping_statements_of_whole_days_book_vote_rewards_once` checks that a statement which ends within a day has all of its rewards.
+- **Test.** Both reproductions pass on real nodes. `overlapping_statements_of_whole_days_book_vote_rewards_once` checks the balances of a statement that ends within a day, but not through the command line, which held the deferral.
