@@ -92,3 +92,5 @@ These changes make it more frequent. Four or five networks ran at once on 8 or 1
 | The same, but a parent that still pushes always survives a repair | 6 of 12 |
 
 So that rule for repairs is the suspect. The third row is not adopted, because it fails three simulated tests of congestion: normal transactions beside excess ones then have a p99 of 2.03 and 2.51 s against a limit of 2 s. I have not found why.
+
+Three narrower gates on that rule, only for items over 1,024 bytes, pass those tests. But 8 of their 32 runs exceeded 7 s (unoptimized builds, no control), so the rule is not the only cause. `4e2b396a` had no such run in eight.
