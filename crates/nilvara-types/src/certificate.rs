@@ -104,7 +104,7 @@ fn compute_largest_share(signers: &[Signer]) -> f64 {
 
 /// Returns whether `weight` is over two thirds of `total_weight`.
 pub fn is_quorum(weight: u128, total_weight: u128) -> bool {
-    weight * 3 > total_weight * 2
+    weight.saturating_mul(3) > total_weight * 2
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
