@@ -55,3 +55,23 @@ In the simulator they gained beside attackers, so the row of `combined` may be o
 | 2.5 s at `vote_bound` | 3.4 s | The median payment needs 1.1 s for its certificate with the region down, and the commits and votes another 1.3 s. [The computed floor](vote-bound-latency.md) is 2.3 s |
 
 A lead: in the run with notices, a node with 7% of the payments and no steal time took 0.7 s to receive them, 0.4 s to admit them and 0.5 s to get them to the leader. The next run with that seed did not repeat it.
+
+## One machine
+
+`4e2b396a` and `0e589b70` took turns three times on a quiet 32-core AMD EPYC VM. The latency runs have 0.5% loss and checked histories, and the throughput runs have none.
+
+| Measure | Before | After | Target |
+|---|---|---|---|
+| 16 nodes, a region killed: p99 (s) | 3.19, 3.34, 3.22 | 2.93, 2.99, 3.10 | 2.9 |
+| Cores per node in those runs | 0.56, 0.53, 0.55 | 0.39, 0.37, 0.41 | 0.35 |
+| Thousands of payments/s on 2 cores, with 150,000/s offered | 67, 76, 74 | 105, 94, 105 | 120 |
+| µs per payment in batches of 100 | 6.5, 6.7, 7.3 | 5.8, 5.7, 5.4 | 4 |
+
+Of a single payment's 20 µs, the verifier threads take 8, the ledger 3.5 and the network 3. A batched payment has no large item left: the ledger takes 1.4 µs, and six other threads 0.4 to 0.9 each.
+
+With 1.8 s on every link, three runs of `08de49a3` beside other work had p99s of 14.9, 15.1 and 15.0 s, and passed their checks. The target is under 15 s.
+
+## The fault suite
+
+33 of 34 scenarios passed on `08de49a3`, with 8 nodes at 1,000/s. The upgrades did not run. In `random-operations`, a node that restarted 21 s behind on a link of 5 Mbit/s was not ready within 120 s.
+Its sync gained 27 heights in 70 s, and then none. We have not traced that, nor run the scenario on `4e2b396a` with this seed.
